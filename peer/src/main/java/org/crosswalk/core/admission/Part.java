@@ -14,15 +14,15 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 
 /** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
-record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
+public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
     /** The claim is kept only if matches went, since then the row may no longer have it. */
-    record Count(Key row, long tally, int feed, int more, Claim claim) {}
+    public record Count(Key row, long tally, int feed, int more, Claim claim) {}
 
-    Part(Tau txn, long serial) {
+    public Part(Tau txn, long serial) {
         this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
     }
 
-    void save(Batch batch) {
+    public void save(Batch batch) {
         Encoder out = new Encoder(32 * (rows.size() + counts.size() + 1)).number(rows.size());
         for (Key row : rows) {
             out.bytes(row.bytes());
@@ -36,11 +36,11 @@ record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
         batch.put(Space.PART.key().tau(txn).number(serial), out);
     }
 
-    static Part of(Batch batch, Tau txn, long serial) {
+    public static Part of(Batch batch, Tau txn, long serial) {
         return read(txn, serial, batch.get(Space.PART.key().tau(txn).number(serial)));
     }
 
-    static List<Part> allOf(Batch batch, Tau txn) {
+    public static List<Part> allOf(Batch batch, Tau txn) {
         List<Part> parts = new ArrayList<>();
         Encoder prefix = Space.PART.key().tau(txn);
         batch.forEach(prefix, (key, value) -> parts.add(read(txn, new Decoder(key, prefix.size()).number(), value)));
@@ -48,7 +48,7 @@ record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
     }
 
     /** The later transactions of one origin that have come here. */
-    static Set<Tau> laterOfOrigin(Batch batch, Tau txn) {
+    public static Set<Tau> laterOfOrigin(Batch batch, Tau txn) {
         Set<Tau> later = new TreeSet<>();
         batch.scan(Space.PART.key(), Space.PART.key().tau(txn.next()), (key, _) -> {
             if (Decoder.ofKey(key).tau().origin() == txn.origin()) {

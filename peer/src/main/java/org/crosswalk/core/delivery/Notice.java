@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.core.meaning.Reach;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.replay.Change;
@@ -37,7 +36,7 @@ public record Notice(
         List<Effect> effects,
         Value placeholder,
         boolean isPutOff) {
-    /** One of {@link Reach}'s, with the route of the row or of the value. */
+    /** One of {@code Reach}'s, with the route of the row or of the value. */
     public record Effect(int kind, Route route) {}
 
     /** One group with no notice. */

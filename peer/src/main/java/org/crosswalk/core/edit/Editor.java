@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosswalk.core.admission.Constraints;
-import org.crosswalk.core.admission.Curtain;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -43,7 +43,7 @@ public final class Editor implements VisibleRows {
     private final Plan plan;
     private final Rows rows;
     private final Constraints constraints;
-    private final Curtain curtain;
+    private final Visibility visibility;
     private final Tables shown;
     private final Tables all;
     private final Sheet sheet;
@@ -53,12 +53,12 @@ public final class Editor implements VisibleRows {
     private Tau stamp = Tau.NONE;
     private int edit;
 
-    public Editor(Plan plan, Rows rows, Curtain curtain, Constraints constraints) {
+    public Editor(Plan plan, Rows rows, Visibility visibility, Constraints constraints) {
         this.plan = plan;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         this.constraints = constraints;
-        shown = curtain.tables();
+        shown = visibility.tables();
         all = new Tables(plan, rows.present());
         sheet = new Sheet(plan, constraints, shown, all);
     }
@@ -310,8 +310,8 @@ public final class Editor implements VisibleRows {
                 .filter(reference ->
                         reference.parent().id() == constraints.of(rel).key().id())
                 .flatMap(reference -> rows.find(reference.child().access(), key, null, Integer.MAX_VALUE).stream())
-                .anyMatch(
-                        child -> curtain.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden));
+                .anyMatch(child ->
+                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden));
     }
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */

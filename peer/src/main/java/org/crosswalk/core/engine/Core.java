@@ -5,11 +5,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.core.admission.Admission;
-import org.crosswalk.core.admission.Arrival;
-import org.crosswalk.core.admission.Curtain;
-import org.crosswalk.core.admission.Gate;
-import org.crosswalk.core.admission.Slip;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Steps;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Holds;
+import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.admission.waiting.Gate;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
@@ -48,9 +49,9 @@ final class Core implements Post.Taker {
     final Meta meta;
     final Replay replay;
     final Rows rows;
-    final Curtain curtain;
+    final Visibility visibility;
     final Steps steps;
-    final Admission admission;
+    final Holds holds;
     final Post post;
     final Gate gate;
     final Jobs jobs;
@@ -76,20 +77,20 @@ final class Core implements Post.Taker {
         replay = new Replay(plan, batch);
         replay.serial = meta.serial;
         rows = replay.rows;
-        rows.hiding = curtain = new Curtain(plan, batch, rows);
+        rows.hiding = visibility = new Visibility(plan, batch, rows);
         steps = new Steps(plan, batch, meta);
-        admission = new Admission(plan, batch, meta, rows, curtain, steps);
+        holds = new Holds(plan, batch, meta, rows, visibility, steps);
         post = new Post(plan, batch, meta, limits, identity.peerKey(), this);
-        gate = new Gate(plan, batch, rows, curtain, post.pages);
+        gate = new Gate(plan, batch, rows, visibility, post.pages);
         jobs = new Jobs(this);
         recovery = new Recovery(this);
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this);
         uptake.prepare();
-        admission.load();
+        holds.load();
         uptake.finish();
-        steps.fresh.clear();
+        steps.takeFresh();
         save();
     }
 
@@ -108,7 +109,7 @@ final class Core implements Post.Taker {
     }
 
     Editor editor() {
-        return new Editor(plan, rows, curtain, admission.constraints);
+        return new Editor(plan, rows, visibility, holds.constraints());
     }
 
     Outcome answerTo(String id, List<Edit> edits) {
@@ -144,7 +145,7 @@ final class Core implements Post.Taker {
         Arrival arrival = new Arrival(gate, replay, stamp, Arrival.Kind.OWN, 0);
         Firing firing = replay.apply(changes, arrival);
         Outcome.Refused unseen = editor.checkThatAllShows();
-        if ((unseen != null ? unseen : admission.tryOwn(arrival.main())) instanceof Outcome.Refused refused) {
+        if ((unseen != null ? unseen : holds.tryOwn(arrival.main())) instanceof Outcome.Refused refused) {
             gate.drop(arrival);
             replay.undo();
             batch.undo();
@@ -152,7 +153,7 @@ final class Core implements Post.Taker {
         }
         batch.keep();
         gate.file(arrival, false);
-        admission.showOwn(arrival.main());
+        holds.showOwn(arrival.main());
         log(stamp, changes, accepted.memo());
         jobs.fire(firing, post.outboxes.newRoot(stamp), 0, stamp, changes.size());
         return new Outcome.Committed(plan.name(stamp), stamp.sortable(), accepted.generated());
@@ -165,7 +166,7 @@ final class Core implements Post.Taker {
         Arrival arrival = new Arrival(gate, replay, stamp, Arrival.Kind.OWN, 0);
         Firing firing = replay.apply(changes, arrival);
         gate.file(arrival, false);
-        admission.show(List.of(arrival.main()));
+        holds.show(List.of(arrival.main()));
         log(stamp, changes, null);
         jobs.fire(firing, post.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
@@ -273,7 +274,7 @@ final class Core implements Post.Taker {
         arrival.restsOn(rests);
         gate.file(arrival, !meta.isRecovering);
         if (meta.isRecovering) {
-            arrival.main().uncover(curtain, batch);
+            arrival.main().uncover(visibility, batch);
         }
         return () -> jobs.fire(firing, debt, flags, wave, changes.size());
     }
@@ -286,9 +287,9 @@ final class Core implements Post.Taker {
     }
 
     void show() {
-        List<Slip> slips = meta.isRecovering ? List.of() : gate.decide();
+        List<PendingWrite> slips = meta.isRecovering ? List.of() : gate.decide();
         if (!slips.isEmpty()) {
-            admission.show(slips);
+            holds.show(slips);
         }
     }
 }

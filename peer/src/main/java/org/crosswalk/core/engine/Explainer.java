@@ -28,7 +28,7 @@ final class Explainer {
 
     Explanation why(Table table, List<Value> key) {
         Rel rel = plan.rel(table.name());
-        Tables shown = core.curtain.tables();
+        Tables shown = core.visibility.tables();
         Image live = shown.row(rel, key);
         Image row = live != null
                 ? live
@@ -104,7 +104,7 @@ final class Explainer {
 
     private Explanation.Source source(Cell cell, Explanation.Fate fate) {
         return new Explanation.Source(
-                core.curtain.tables().binding.resolve(cell.value()),
+                core.visibility.tables().binding.resolve(cell.value()),
                 plan.atlas.numbers.name(cell.author().origin()),
                 plan.name(cell.author()),
                 cell.author().sortable(),
@@ -120,7 +120,7 @@ final class Explainer {
     private List<Mark> orphans(Rel rel, List<Value> key) {
         return new Tables(plan, core.rows.present()).orphans(rel, key).isEmpty()
                 ? List.of()
-                : core.curtain.tables().orphans(rel, key);
+                : core.visibility.tables().orphans(rel, key);
     }
 
     Status.Rows orphans() {

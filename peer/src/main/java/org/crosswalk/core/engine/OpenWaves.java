@@ -9,7 +9,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.crosswalk.core.admission.Arrival;
+import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Horizon;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
@@ -130,7 +130,7 @@ final class OpenWaves {
         arrival.restsOn(rests);
         core.gate.file(arrival, waits);
         if (!waits) {
-            arrival.main().uncover(core.curtain, core.batch);
+            arrival.main().uncover(core.visibility, core.batch);
         }
         // Nothing is sent meanwhile, so what a recursion puts off need not wait for a lull.
         for (Firing next = firing; next != null; next = next.putOff) {

@@ -223,7 +223,7 @@ final class Recovery {
         Debt root = core.post.outboxes.root(meta.repair);
         core.gate.coverEarlyParts(core.replay::nextSerial);
         core.rows.forgetViews();
-        core.admission.showAndCheckAll(core.gate.decide());
+        core.holds.showAndCheckAll(core.gate.decide());
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;
         meta.series += 2;

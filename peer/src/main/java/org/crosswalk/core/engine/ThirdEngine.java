@@ -170,12 +170,11 @@ public final class ThirdEngine implements Engine {
         long floorsDueMs = core.post.horizon.tell(core.jobs.floor(), timeMs, wallMs);
         mustSync |= core.post.flush(frames);
         core.save();
-        List<Step> steps = core.steps.fresh;
-        core.steps.fresh = new ArrayList<>();
+        List<Step> steps = core.steps.takeFresh();
         isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
         long wakeAtMs = Math.min(
                 Math.min(core.post.wakeAtMs, Math.min(floorsDueMs, core.jobs.wakeAtMs())),
-                core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs);
+                core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs());
         return new Ready(
                 mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
                 steps,
@@ -185,9 +184,9 @@ public final class ThirdEngine implements Engine {
     }
 
     private boolean begin(long timeMs, long wallMs) {
-        core.post.nowMs = core.gate.nowMs = timeMs;
+        core.post.nowMs = timeMs;
         core.wallMs = wallMs;
-        core.gate.isRecovering = core.meta.isRecovering;
+        core.gate.beginTurn(timeMs, core.meta.isRecovering);
         if (!needsLife) {
             return false;
         }
@@ -254,7 +253,7 @@ public final class ThirdEngine implements Engine {
                 List.of(),
                 false,
                 isOffline,
-                core.admission.count() + core.gate.count(),
+                core.holds.count() + core.gate.count(),
                 core.meta.placeholders,
                 NO_ROWS,
                 new Explainer(core).orphans(),
@@ -270,7 +269,7 @@ public final class ThirdEngine implements Engine {
     public List<Hold> held(String afterCursor, int limit) {
         SortedMap<Tau, Hold> holds = new TreeMap<>();
         Tau after = afterCursor == null ? Tau.NONE : Tau.parse(afterCursor);
-        core.admission.list(after, limit, holds);
+        core.holds.list(after, limit, holds);
         core.gate.list(after, limit, holds);
         return holds.values().stream().limit(limit).toList();
     }
@@ -320,7 +319,7 @@ public final class ThirdEngine implements Engine {
 
     /** Rows are paged in the order of the keys that they are stored under. */
     private List<Value> storedKey(Rel rel, List<Value> shownKey) {
-        Tables shown = core.curtain.tables();
+        Tables shown = core.visibility.tables();
         return shown.row(rel, shownKey) instanceof Image row
                 ? row.parts().getFirst().key()
                 : shown.ghosts(rel, shownKey).stream()
@@ -338,7 +337,7 @@ public final class ThirdEngine implements Engine {
                 !core.meta.isRecovering && found.size() < limit && !(page = core.rows.page(rel, after, 256)).isEmpty();
                 core.rows.trim()) {
             for (Row row : page) {
-                if (found.size() < limit && core.curtain.view(row) instanceof Value[] shown) {
+                if (found.size() < limit && core.visibility.view(row) instanceof Value[] shown) {
                     found.add(new Step.Change(table, Sheet.pick(shown, rel.key), List.of(shown)));
                 }
             }

@@ -3,7 +3,7 @@ package org.crosswalk.core.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.crosswalk.core.admission.Arrival;
+import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.meaning.Concern;
@@ -52,7 +52,7 @@ final class Uptake {
             core.meta.series += 2;
         }
         if (concern.rereads()) {
-            core.admission.showAndCheckAll(List.of());
+            core.holds.showAndCheckAll(List.of());
         }
         List<Link> closed = core.post.links.stream()
                 .filter(link -> link.isClosed && old.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)

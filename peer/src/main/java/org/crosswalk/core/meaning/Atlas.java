@@ -400,7 +400,7 @@ public final class Atlas {
     }
 
     /** Whether a row of one table can come to another, and so has to remember its home there. Only its campus remembers one on a laptop. */
-    boolean leads(int from, int to) {
+    public boolean leads(int from, int to) {
         return to >= tables.size()
                 ? to != Home.GUARDS
                 : remembered[from].get(to) && (!isOfLaptop(to) || isBeside(from, to));

@@ -23,28 +23,28 @@ public final class Head {
     record Name(Table table, List<Integer> unique, List<Integer> arguments, int column) {}
 
     /** The atoms that open a mapping for a subject, the subject's variable, and that of its surrogate id or itself again. */
-    record Guard(List<Atom> atoms, int subject, int surrogate, Literal constant) {}
+    public record Guard(List<Atom> atoms, int subject, int surrogate, Literal constant) {}
 
     public final int id;
-    final Mapping mapping;
-    final Atom atom;
-    final int table;
-    final List<Expression> terms = new ArrayList<>();
-    final List<Name> names = new ArrayList<>();
-    final List<Integer> key = new ArrayList<>();
-    final Set<Integer> bound = new HashSet<>();
-    final List<Atom> body;
+    public final Mapping mapping;
+    public final Atom atom;
+    public final int table;
+    public final List<Expression> terms = new ArrayList<>();
+    public final List<Name> names = new ArrayList<>();
+    public final List<Integer> key = new ArrayList<>();
+    public final Set<Integer> bound = new HashSet<>();
+    public final List<Atom> body;
     /** The atoms that its key determines. If those are not all, it is gathered. */
-    final Set<Integer> determined;
+    public final Set<Integer> determined;
 
-    final boolean gathered;
-    final int driver;
-    final int anchor;
-    final Guard guard;
-    final int subjectColumn;
-    final List<List<Integer>> termSlots;
+    public final boolean gathered;
+    public final int driver;
+    public final int anchor;
+    public final Guard guard;
+    public final int subjectColumn;
+    public final List<List<Integer>> termSlots;
     /** The mapping's first head that is not gathered, if any. */
-    Head main;
+    public Head main;
 
     Head(int id, Mapping mapping, Atom atom, int table) {
         this.id = id;
@@ -84,7 +84,7 @@ public final class Head {
                 .toList();
     }
 
-    static Expression term(Atom atom, int column) {
+    public static Expression term(Atom atom, int column) {
         for (Term term : atom.terms()) {
             if (term.column() == column) {
                 return term.value();
@@ -93,7 +93,7 @@ public final class Head {
         return null;
     }
 
-    static Set<Integer> slots(Atom atom) {
+    public static Set<Integer> slots(Atom atom) {
         Set<Integer> slots = new HashSet<>();
         atom.terms().forEach(term -> slots.addAll(term.value().slots()));
         return slots;
@@ -225,7 +225,7 @@ public final class Head {
     }
 
     /** The place in the landing's key that has the guard's subject, or -1. */
-    int subjectPlace() {
+    public int subjectPlace() {
         for (int i = 0; guard != null && i < key.size(); i++) {
             if (terms.get(key.get(i)) instanceof Variable(int slot) && slot == guard.subject) {
                 return i;
@@ -235,7 +235,7 @@ public final class Head {
     }
 
     /** The column of its table that has the subject, or the id that stands for it; or -1. */
-    int subjectColumn() {
+    public int subjectColumn() {
         int column = subjectPlace() < 0 ? -1 : key.get(subjectPlace());
         return column < atom.table().columns().size()
                 ? column

@@ -28,7 +28,7 @@ import org.crosswalk.value.Value;
 
 /** One peer's program: its kinds of item, and the rules that each drives. */
 public final class Plan {
-    static final int HEADS = 64;
+    public static final int HEADS = 64;
     /** The head of the claims that no mapping gives: open guards, bindings and placeholder parents. */
     public static final int SCOUT = 0;
 
@@ -527,11 +527,11 @@ public final class Plan {
         return seal.open(address);
     }
 
-    Head head(int id) {
+    public Head head(int id) {
         return heads(id / HEADS - 1)[id % HEADS];
     }
 
-    Head[] heads(int m) {
+    public Head[] heads(int m) {
         if (heads[m] == null) {
             Mapping mapping = mappings.get(m);
             Head[] all = new Head[mapping.head().size()];
@@ -552,11 +552,11 @@ public final class Plan {
         return heads[m];
     }
 
-    void forgetOthersHeads() {
+    public void forgetOthersHeads() {
         Arrays.fill(heads, null);
     }
 
-    int id(String peer, Table table) {
+    public int id(String peer, Table table) {
         return atlas.id(peer, table);
     }
 }

@@ -31,7 +31,7 @@ public final class Route {
     }
 
     /** Column -1 is the table itself. */
-    static int place(int table, int column) {
+    public static int place(int table, int column) {
         return table << TABLE_SHIFT | column + 1 << 2;
     }
 
@@ -57,7 +57,7 @@ public final class Route {
     }
 
     /** Whether it was in or beside this place: ever, or since it was last read from a parent. */
-    boolean visited(int place, boolean ever) {
+    public boolean visited(int place, boolean ever) {
         for (int step : steps) {
             if ((step & ~(ever ? BESIDE | OLD : BESIDE)) == place) {
                 return true;

@@ -6,9 +6,9 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
 /** Hides a home's key from all but its own peer. Others can only test it for equality. The hash stands in for a real cipher. */
-record Seal(long networkKey, long peerKey) {
+public record Seal(long networkKey, long peerKey) {
     /** No true key begins with NULL. */
-    static boolean isSealed(List<Value> key) {
+    public static boolean isSealed(List<Value> key) {
         return key.size() == 3
                 && key.getFirst() instanceof Value.Null
                 && key.get(1) instanceof Value.Int

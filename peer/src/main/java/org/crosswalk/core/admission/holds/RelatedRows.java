@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -18,17 +19,17 @@ import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
 /** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
-final class Kin {
+final class RelatedRows {
     private final Plan plan;
     private final Rows rows;
-    private final Curtain curtain;
+    private final Visibility visibility;
     /** One index for each column that can hold a placeholder. */
     private final List<Rel.Access> mentions = new ArrayList<>();
 
-    Kin(Plan plan, Rows rows, Curtain curtain) {
+    RelatedRows(Plan plan, Rows rows, Visibility visibility) {
         this.plan = plan;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         for (Rel rel : plan.rels) {
             IntStream.range(0, rel.width)
                     .filter(column -> rel.mayBeUnknown[column])
@@ -117,7 +118,7 @@ final class Kin {
         List<Value> values = new ArrayList<>();
         rows.reach(item, Tau.NONE);
         for (Event event : item.events) {
-            if (!event.isAnti() && (event.died == 0 || curtain.isPending(event.died))) {
+            if (!event.isAnti() && (event.died == 0 || visibility.isPending(event.died))) {
                 values.addAll(Plan.valuesOf(event.body));
             }
         }

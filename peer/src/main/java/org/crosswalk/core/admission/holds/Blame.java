@@ -1,9 +1,11 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.holds;
 
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -20,19 +22,19 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
-/** Who is to be held for what readers see. A writer is a transaction, or the {@link Curtain#ECHO} of an own one; 0 is nobody. */
+/** Who is to be held for what readers see. A writer is a transaction, or the {@link Visibility#ECHO} of an own one; 0 is nobody. */
 final class Blame {
     private final Plan plan;
     private final Batch batch;
     private final Rows rows;
-    private final Curtain curtain;
-    private final Kin kin;
+    private final Visibility visibility;
+    private final RelatedRows kin;
 
-    Blame(Plan plan, Batch batch, Rows rows, Curtain curtain, Kin kin) {
+    Blame(Plan plan, Batch batch, Rows rows, Visibility visibility, RelatedRows kin) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         this.kin = kin;
     }
 
@@ -42,13 +44,13 @@ final class Blame {
     }
 
     boolean isRemote(Tau writer) {
-        return writer.isSome() && (writer.origin() != plan.self || writer.round() == Curtain.ECHO);
+        return writer.isSome() && (writer.origin() != plan.self || writer.round() == Visibility.ECHO);
     }
 
     /** The items whose events decide these columns of a row: its parts, and the bindings of its placeholders. */
     List<Row> items(Row row, int[] columns) {
         Set<Row> items = new LinkedHashSet<>(kin.spellings(row));
-        Image image = curtain.tables().row(row.rel, row.key);
+        Image image = visibility.tables().row(row.rel, row.key);
         if (image != null) {
             image.parts().forEach(part -> items.add(rows.get(row.rel, part.key())));
         }
@@ -67,7 +69,7 @@ final class Blame {
 
     /** The worst of those who have brought what shows in these columns, or have ended the row. */
     Tau writer(Row row, int[] columns) {
-        Image image = curtain.tables().row(row.rel, row.key);
+        Image image = visibility.tables().row(row.rel, row.key);
         Tau found = Tau.NONE;
         for (Row item : items(row, columns)) {
             rows.reach(item, image == null || image.witnesses().size() > 1 ? Tau.NONE : Tau.NEVER);
@@ -102,23 +104,23 @@ final class Blame {
     private Tau anyCounter(Row item, Event start) {
         return new Tally(batch, Tally.id(item, start.feed(), start.body))
                 .ever()
-                .map(entry -> curtain.writer(
+                .map(entry -> visibility.writer(
                         start.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0), start.feed()))
-                .filter(writer -> !curtain.isHeld(writer) && isShown(writer.txn()))
+                .filter(writer -> !visibility.isHeld(writer) && isShown(writer.txn()))
                 .reduce(Tau.NONE, this::worse);
     }
 
     /** Since whom a row has had its values in these columns: a fill, the last update, or else the first insert that still counts. */
     Tau claimant(Row row, int[] columns) {
-        Image image = curtain.tables().row(row.rel, row.key);
+        Image image = visibility.tables().row(row.rel, row.key);
         List<Cell> offers = row.rel.naming == null
                         || !Arrays.equals(
                                 row.rel.naming, Arrays.stream(columns).sorted().toArray())
                         || !Unknown.canBeBound(row.key.getFirst())
                 ? List.of()
-                : curtain.tables().binding.offers(curtain.tables().binding.local(row.key.getFirst()));
+                : visibility.tables().binding.offers(visibility.tables().binding.local(row.key.getFirst()));
         if (!offers.isEmpty() && !offers.getFirst().isInsert()) {
-            return filler(curtain.tables().binding.local(row.key.getFirst()));
+            return filler(visibility.tables().binding.local(row.key.getFirst()));
         }
         Tau latest = Tau.NONE;
         for (int column : columns) {
@@ -154,7 +156,7 @@ final class Blame {
     private boolean stillGives(Row item, Event event, Image image, int column) {
         if (event.kind == State.END
                 || event.kind == State.ERASE
-                || event.source != State.OWN && curtain.state(item).statementOf(event.source) == null) {
+                || event.source != State.OWN && visibility.state(item).statementOf(event.source) == null) {
             return false;
         } else if (item.rel.keyPlace[column] >= 0) {
             return event.kind == State.START
@@ -214,17 +216,17 @@ final class Blame {
 
     /** 0 if it does not show. For a counted claim it is the worst, or the first, of those who have added matches, or removed them. */
     private Tau writer(Row item, Event event, boolean adds, boolean isFirst) {
-        if (event.counted ? event.kind != State.START : !curtain.shows(event)) {
+        if (event.counted ? event.kind != State.START : !visibility.shows(event)) {
             return Tau.NONE;
         } else if (!event.counted) {
-            return curtain.writer(event);
+            return visibility.writer(event);
         }
         Tau found = Tau.NONE;
         for (Tally.Entry entry : new Tally(batch, Tally.id(item, event.feed(), event.body)).all()) {
-            Tau by = curtain.writer(
+            Tau by = visibility.writer(
                     event.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0), event.feed());
             if (entry.sum() > 0 == adds
-                    && !curtain.isHeld(by)
+                    && !visibility.isHeld(by)
                     && (isFirst ? found.isNone() : worse(found, by).equals(by))
                     && isShown(by.txn())) {
                 found = by;
@@ -234,8 +236,8 @@ final class Blame {
     }
 
     private boolean isShown(Tau txn) {
-        return !curtain.pending.containsValue(txn)
-                || Part.allOf(batch, txn).stream().anyMatch(part -> !curtain.isPending(part.serial()));
+        return !visibility.pending.containsValue(txn)
+                || Part.allOf(batch, txn).stream().anyMatch(part -> !visibility.isPending(part.serial()));
     }
 
     /**
@@ -244,7 +246,7 @@ final class Blame {
      */
     Tau follower(Row row) {
         Tau[] first = {Tau.NONE};
-        curtain.fold(row, (shown, event) -> {
+        visibility.fold(row, (shown, event) -> {
             if (first[0].isNone() && !event.counted && event.txn.origin() != plan.self && follows(row, shown, event)) {
                 first[0] = event.txn;
             }
@@ -253,7 +255,7 @@ final class Blame {
     }
 
     private boolean follows(Row row, State shown, Event event) {
-        if (event.body.needs(event.txn).any(curtain::isHeld)) {
+        if (event.body.needs(event.txn).any(visibility::isHeld)) {
             return true;
         } else if (row.rel.isBindings
                 || event.kind != State.START && event.kind != State.CHANGE
@@ -261,7 +263,7 @@ final class Blame {
                 || row.shownBase == row.base
                         && row.events.stream()
                                 .noneMatch(other ->
-                                        other.tau.isBefore(event.tau) && curtain.isHeld(curtain.writer(other)))) {
+                                        other.tau.isBefore(event.tau) && visibility.isHeld(visibility.writer(other)))) {
             return false;
         }
         Life visible = shown.live(row.rel);
@@ -284,6 +286,6 @@ final class Blame {
                 .anyMatch(other -> other.tau.txn().equals(txn)
                         && other.kind == State.START
                         && other.body.exists()
-                        && curtain.shows(other));
+                        && visibility.shows(other));
     }
 }

@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,15 +12,15 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
-import org.crosswalk.core.meaning.Guards;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Reach;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.State;
@@ -44,7 +44,7 @@ final class Relevance {
     private final Plan plan;
     private final Batch batch;
     private final Rows rows;
-    private final Curtain curtain;
+    private final Visibility visibility;
     private final Pages pages;
     private final Guards guards;
     private final List<Rel.Access> mentions = new ArrayList<>();
@@ -52,21 +52,19 @@ final class Relevance {
     private Reach reach;
     private int overruled = -1;
 
-    Relevance(Plan plan, Batch batch, Rows rows, Curtain curtain, Pages pages) {
+    Relevance(Plan plan, Batch batch, Rows rows, Visibility visibility, Pages pages) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         this.pages = pages;
         guards = new Guards(plan);
         plan.rels.forEach(rel -> IntStream.range(0, rel.width)
                 .filter(c -> rel.mayBeUnknown[c])
                 .forEach(c -> mentions.add(rel.access(List.of(c)))));
         constantColumns = Reach.constantColumns(plan);
-        // Only to measure it: put off, the cost would fall on every peer at the first outage.
-        if (!Boolean.getBoolean("crosswalk.lazyReach")) {
-            reach();
-        }
+        // Put off, the cost would fall on every peer at the first outage.
+        reach();
     }
 
     private Reach reach() {
@@ -226,17 +224,19 @@ final class Relevance {
     }
 
     /** Those of a wave's notices that may come here and are not excused: riders, and at most one other, which is the last. */
-    List<Notice> missed(Tau wave, List<Notice> notices, Supplier<Set<Slip.Excuse>> arrived) {
+    List<Notice> missed(Tau wave, List<Notice> notices, Supplier<Set<PendingWrite.Excuse>> arrived) {
         reach();
         // A guard row that is on its way and would open a guard here counts as a scout, for later waves too.
         notices.stream()
                 .filter(notice ->
                         !Collections.disjoint(notice.constants(), reach.ownGuards) && !isOpen(notice.subject(), wave))
                 .forEach(notice -> batch.put(Space.HERALD.key().fixed32(notice.subject()), new Encoder().tau(wave)));
-        Map<Tau, List<Slip.Excuse>> excuses = arrived.get().stream().collect(Collectors.groupingBy(Slip.Excuse::edit));
+        Map<Tau, List<PendingWrite.Excuse>> excuses =
+                arrived.get().stream().collect(Collectors.groupingBy(PendingWrite.Excuse::edit));
         List<Notice> missed = new ArrayList<>();
         for (Notice notice : notices) {
-            List<Slip.Excuse> its = new ArrayList<>(excuses.getOrDefault(Slip.Excuse.ofEdit(notice.edit()), List.of()));
+            List<PendingWrite.Excuse> its =
+                    new ArrayList<>(excuses.getOrDefault(PendingWrite.Excuse.ofEdit(notice.edit()), List.of()));
             its.addAll(notice.birth().clock() > 1 ? excuses.getOrDefault(notice.birth(), List.of()) : List.of());
             boolean lacks = notice.head() == Plan.SCOUT
                     && notice.from() != plan.self
@@ -251,7 +251,7 @@ final class Relevance {
         return missed;
     }
 
-    private boolean lacks(Tau wave, Notice notice, Notice.Effect effect, List<Slip.Excuse> excuses) {
+    private boolean lacks(Tau wave, Notice notice, Notice.Effect effect, List<PendingWrite.Excuse> excuses) {
         if (!reach.knows(notice.head())) {
             return true;
         }
@@ -296,7 +296,7 @@ final class Relevance {
     }
 
     /** A new row has not reached the columns that it leaves NULL. An update keeps all that its statement carries. */
-    private boolean covers(Slip.Excuse excuse, Notice notice, int effect, Reach.Place place) {
+    private boolean covers(PendingWrite.Excuse excuse, Notice notice, int effect, Reach.Place place) {
         int column = place.effect() / 2;
         // A row that has come has its parents here.
         if (effect == Reach.REPEATS
@@ -324,7 +324,7 @@ final class Relevance {
             return false;
         }
         List<Life> lives = rows.find(rel.byBirth, List.of(Rel.entryOfBirth(birth)), null, Integer.MAX_VALUE).stream()
-                .filter(row -> curtain.state(row).live(rel) == null)
+                .filter(row -> visibility.state(row).live(rel) == null)
                 .flatMap(row -> row.state().lives(rel).stream())
                 .filter(life -> life.birth.equals(birth))
                 .toList();
@@ -354,7 +354,7 @@ final class Relevance {
     }
 
     /** What an arrival excuses, or null. An end excuses only if it ends every copy, and a delete not while its row's origin may yet accept it. */
-    Slip.Excuse excuse(Change change, Tau edit, int via) {
+    PendingWrite.Excuse excuse(Change change, Tau edit, int via) {
         if (change.kind == State.END && change.body.root().isNone()
                 || change.kind == State.ERASE && mayBeAccepted(change)) {
             return null;
@@ -367,7 +367,7 @@ final class Relevance {
                     ? 0
                     : 1L << c;
         }
-        return new Slip.Excuse(
+        return new PendingWrite.Excuse(
                 edit,
                 change.rel.index,
                 change.head,

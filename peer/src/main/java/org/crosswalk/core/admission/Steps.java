@@ -1,10 +1,9 @@
-package org.crosswalk.core.engine;
+package org.crosswalk.core.admission;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
-import org.crosswalk.core.admission.Admission;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.storage.Meta;
@@ -17,19 +16,18 @@ import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
-final class Steps implements Admission.StepSink {
-    List<Step> fresh = new ArrayList<>();
+public final class Steps {
+    private List<Step> fresh = new ArrayList<>();
     private final Plan plan;
     private final Batch batch;
     private final Meta meta;
 
-    Steps(Plan plan, Batch batch, Meta meta) {
+    public Steps(Plan plan, Batch batch, Meta meta) {
         this.plan = plan;
         this.batch = batch;
         this.meta = meta;
     }
 
-    @Override
     public void add(SortedSet<Tau> transactions, List<Step.Change> changes) {
         if (meta.isRecovering) {
             return;
@@ -49,7 +47,14 @@ final class Steps implements Admission.StepSink {
         fresh.add(new Step(meta.lastStep, names, changes));
     }
 
-    Optional<List<Step>> after(long number, int limit) {
+    /** The steps that have been added since the last call. */
+    public List<Step> takeFresh() {
+        List<Step> taken = fresh;
+        fresh = new ArrayList<>();
+        return taken;
+    }
+
+    public Optional<List<Step>> after(long number, int limit) {
         if (number < meta.forgottenSteps || number > meta.lastStep) {
             return Optional.empty();
         }
@@ -76,7 +81,7 @@ final class Steps implements Admission.StepSink {
         return Optional.of(steps);
     }
 
-    void forget(long upTo) {
+    public void forget(long upTo) {
         while (meta.forgottenSteps < Math.min(upTo, meta.lastStep)) {
             batch.delete(key(++meta.forgottenSteps));
         }

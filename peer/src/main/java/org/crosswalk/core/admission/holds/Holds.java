@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,10 +20,14 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.crosswalk.core.admission.Constraints.Columns;
-import org.crosswalk.core.admission.Constraints.Flaw;
-import org.crosswalk.core.admission.Constraints.Reference;
-import org.crosswalk.core.admission.Constraints.Rules;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Steps;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.admission.holds.Constraints.Flaw;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.admission.holds.Constraints.Rules;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
@@ -48,11 +52,7 @@ import org.crosswalk.value.Value;
  * Holds: start with nothing held, and while there are faults hold the latest remote writer of each of the first kind (a row by itself, then
  * UNIQUE, then foreign keys). That is worked out only around what has changed. A standing hold is tried again when its footprint is touched.
  */
-public final class Admission {
-    public interface StepSink {
-        void add(SortedSet<Tau> transactions, List<Step.Change> changes);
-    }
-
+public final class Holds {
     /** A row in the current trial. The rows as they were {@code before} have no fault. */
     private static final class Touch {
         Row row;
@@ -84,14 +84,14 @@ public final class Admission {
     private static final int CLASHES = 2;
     private static final int REFERS = 3;
 
-    public final Constraints constraints;
+    private final Constraints constraints;
     private final Plan plan;
     private final Batch batch;
     private final Meta meta;
     private final Rows rows;
-    private final Curtain curtain;
-    private final StepSink steps;
-    private final Kin kin;
+    private final Visibility visibility;
+    private final Steps steps;
+    private final RelatedRows kin;
     private final Blame blame;
     /** The origins whose transactions show only in their order. */
     private final BitSet strict = new BitSet();
@@ -115,16 +115,16 @@ public final class Admission {
 
     private boolean isOwnTrial;
 
-    public Admission(Plan plan, Batch batch, Meta meta, Rows rows, Curtain curtain, StepSink steps) {
+    public Holds(Plan plan, Batch batch, Meta meta, Rows rows, Visibility visibility, Steps steps) {
         this.plan = plan;
         this.batch = batch;
         this.meta = meta;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         this.steps = steps;
-        constraints = new Constraints(plan, rows, curtain);
-        kin = new Kin(plan, rows, curtain);
-        blame = new Blame(plan, batch, rows, curtain, kin);
+        constraints = new Constraints(plan, rows, visibility);
+        kin = new RelatedRows(plan, rows, visibility);
+        blame = new Blame(plan, batch, rows, visibility, kin);
         plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream()
                 .mapToInt(plan::peer)
                 .filter(peer -> peer >= 0)
@@ -140,6 +140,10 @@ public final class Admission {
         finish(List.of());
     }
 
+    public Constraints constraints() {
+        return constraints;
+    }
+
     public int count() {
         return standing.size();
     }
@@ -151,13 +155,13 @@ public final class Admission {
     }
 
     /** Shows these arrivals in one step, less what must be held. */
-    public void show(List<Slip> slips) {
+    public void show(List<PendingWrite> slips) {
         uncover(slips);
         finish(slips);
     }
 
     /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
-    public Outcome.Refused tryOwn(Slip slip) {
+    public Outcome.Refused tryOwn(PendingWrite slip) {
         uncover(List.of(slip));
         refresh();
         isOwnTrial = true;
@@ -170,12 +174,12 @@ public final class Admission {
         return null;
     }
 
-    public void showOwn(Slip slip) {
+    public void showOwn(PendingWrite slip) {
         finish(List.of(slip));
     }
 
     /** At the end of a recovery, in which rows were uncovered without a trial. */
-    public void showAndCheckAll(List<Slip> slips) {
+    public void showAndCheckAll(List<PendingWrite> slips) {
         uncover(slips);
         refresh();
         clear();
@@ -190,7 +194,7 @@ public final class Admission {
                     after = page.getLast().id) {
                 page.forEach(row -> lookAgain(row).isUntested = true);
                 refresh();
-                page.forEach(row -> meta.placeholders += placeholders(curtain.view(row)));
+                page.forEach(row -> meta.placeholders += placeholders(visibility.view(row)));
                 for (int kind = ALONE; kind <= REFERS; kind++) {
                     faultsOfKind(touches, Touch::sound, kind, false).forEach(fault -> faulty.add(fault.row.id));
                 }
@@ -202,8 +206,8 @@ public final class Admission {
         finish(List.of());
     }
 
-    private void uncover(List<Slip> slips) {
-        for (Slip slip : slips) {
+    private void uncover(List<PendingWrite> slips) {
+        for (PendingWrite slip : slips) {
             for (Part part : slip.parts(batch)) {
                 touch(part, false);
                 if (!standing.isEmpty()) {
@@ -213,10 +217,10 @@ public final class Admission {
                 }
             }
         }
-        for (Slip slip : slips) {
-            slip.uncover(curtain, batch);
+        for (PendingWrite slip : slips) {
+            slip.uncover(visibility, batch);
             for (Part part : standing.isEmpty() ? List.<Part>of() : slip.parts(batch)) {
-                if (!curtain.isHeld(part.txn())) {
+                if (!visibility.isHeld(part.txn())) {
                     hideHeldCounts(part, 1);
                 }
             }
@@ -244,7 +248,7 @@ public final class Admission {
             disturb(readers, count.row().hash());
             if (!readers.isEmpty()
                     && readers.containsKey(counting(count.row()))
-                    && curtain.mayTip(count, isToBeHidden)) {
+                    && visibility.mayTip(count, isToBeHidden)) {
                 disturb(readers, counting(count.row()));
             }
         }
@@ -282,7 +286,7 @@ public final class Admission {
         if (row.touch == null) {
             Touch touch = new Touch();
             touch.row = row;
-            touch.before = touch.now = curtain.view(row);
+            touch.before = touch.now = visibility.view(row);
             touches.add(touch);
             row.touch = touch;
         }
@@ -301,26 +305,26 @@ public final class Admission {
 
     private void flip(Tau txn, boolean isHeld) {
         List<Part> shown = parts(txn).stream()
-                .filter(part -> !curtain.isPending(part.serial()))
+                .filter(part -> !visibility.isPending(part.serial()))
                 .toList();
         shown.forEach(part -> hideHeldCounts(part, -1));
         if (isHeld) {
-            curtain.held.add(txn);
+            visibility.held.add(txn);
         } else {
-            curtain.held.remove(txn);
+            visibility.held.remove(txn);
         }
         shown.forEach(part -> hideHeldCounts(part, 1));
     }
 
     private void hideHeldCounts(Part part, int sign) {
         for (Part.Count count : part.counts()) {
-            if (curtain.isHeld(curtain.writer(part.txn(), count.feed()))) {
-                curtain.hide(count, sign);
+            if (visibility.isHeld(visibility.writer(part.txn(), count.feed()))) {
+                visibility.hide(count, sign);
             }
         }
     }
 
-    private void finish(List<Slip> slips) {
+    private void finish(List<PendingWrite> slips) {
         Map<Tau, List<Fault>> trying = new HashMap<>();
         while (true) {
             refresh();
@@ -359,8 +363,8 @@ public final class Admission {
         }
         for (Map.Entry<Tau, List<Fault>> entry : trying.entrySet()) {
             if (!entry.getKey().equals(entry.getKey().txn())
-                    && curtain.held.contains(entry.getKey().txn())) {
-                curtain.held.remove(entry.getKey());
+                    && visibility.held.contains(entry.getKey().txn())) {
+                visibility.held.remove(entry.getKey());
             } else {
                 stand(entry.getKey(), entry.getValue());
             }
@@ -419,8 +423,8 @@ public final class Admission {
         for (Touch touch : looked) {
             Row row = touch.row;
             Value[] was = touch.previous = touch.now;
-            Value[] now = curtain.view(row);
-            touch.follower = curtain.held.isEmpty() ? Tau.NONE : blame.follower(row);
+            Value[] now = visibility.view(row);
+            touch.follower = visibility.held.isEmpty() ? Tau.NONE : blame.follower(row);
             list(row);
             disturb(writers, row.id.hash());
             disturbForGhosts(row);
@@ -453,9 +457,10 @@ public final class Admission {
     private void disturbForGhosts(Row row) {
         for (Life life : standing.isEmpty() || constraints.of(row.rel).uniques().isEmpty()
                 ? List.<Life>of()
-                : curtain.state(row).lives(row.rel)) {
+                : visibility.state(row).lives(row.rel)) {
             if (!life.isLive()) {
-                Value[] values = curtain.tables()
+                Value[] values = visibility
+                        .tables()
                         .ghost(row.rel, new Image.Piece(row.key, life))
                         .values();
                 constraints.of(row.rel).uniques().forEach(unique -> moved(row, unique, values, null));
@@ -478,13 +483,14 @@ public final class Admission {
                 || !rows.isEmpty(plan.byBoundValue)
                 || row.key.stream().anyMatch(Unknown.NAMED::is);
         Image image =
-                row.shown == null || !mayBeMerged ? null : curtain.tables().row(row.rel, row.key);
-        if (curtain.state(row) == row.state() && (image == null || image.parts().size() == 1)) {
+                row.shown == null || !mayBeMerged ? null : visibility.tables().row(row.rel, row.key);
+        if (visibility.state(row) == row.state()
+                && (image == null || image.parts().size() == 1)) {
             return;
         }
         for (Rel.Access access : row.rel.accesses) {
             if (access.number() >= 0 && access.entryOf(row.key) == null) {
-                Set<List<Value>> entries = new HashSet<>(access.entries(row.key, curtain.state(row)));
+                Set<List<Value>> entries = new HashSet<>(access.entries(row.key, visibility.state(row)));
                 if (image != null && access.columns().length > 0) {
                     entries.add(Arrays.stream(access.columns())
                             .mapToObj(column -> image.winner(column).value())
@@ -514,7 +520,7 @@ public final class Admission {
                     .min(Tau::compareTo)
                     .orElse(Tau.NONE);
             for (Tau txn : first.isNone() ? Set.<Tau>of() : Part.laterOfOrigin(batch, first)) {
-                (curtain.isHeld(txn) ? Stream.<Row>of() : itemsWrittenBy(txn))
+                (visibility.isHeld(txn) ? Stream.<Row>of() : itemsWrittenBy(txn))
                         .min(Comparator.comparing(row -> row.id.bytes(), Arrays::compare))
                         .ifPresent(row -> faults.add(new Fault(
                                 "row_held", "an earlier transaction of its origin is held", row, txn, List.of())));
@@ -526,7 +532,7 @@ public final class Admission {
     /** What it has brought and taken back again depends on arrival, and does not count. */
     private Stream<Row> itemsWrittenBy(Tau txn) {
         List<Part> shown = parts(txn).stream()
-                .filter(part -> !curtain.isPending(part.serial()))
+                .filter(part -> !visibility.isPending(part.serial()))
                 .toList();
         List<Part.Count> counts =
                 shown.stream().flatMap(part -> part.counts().stream()).toList();
@@ -538,7 +544,7 @@ public final class Admission {
                 .filter(row -> {
                     rows.reach(row, txn);
                     return row.events.stream()
-                            .anyMatch(event -> event.txn.equals(txn) && !event.counted && curtain.shows(event));
+                            .anyMatch(event -> event.txn.equals(txn) && !event.counted && visibility.shows(event));
                 });
         return Stream.concat(
                 withEvents,
@@ -572,7 +578,7 @@ public final class Admission {
                 fault.reason,
                 fault.message,
                 fault.row.rel.table,
-                fault.row.key.stream().map(curtain.tables().binding::resolve).toList(),
+                fault.row.key.stream().map(visibility.tables().binding::resolve).toList(),
                 txn.sortable());
         Held held = new Held(hold, new HashSet<>(), new HashSet<>());
         treadAll(txn, faults, held);
@@ -709,7 +715,7 @@ public final class Admission {
     /** A row has no id, since another has the one that it was given. */
     private void takenId(Row row, Value id, boolean blames, List<Fault> faults) {
         if (Unknown.canBeBound(id)
-                && curtain.tables().binding.clash(id) instanceof Binding.Clash(Rel rel, Value rival, boolean isFault)
+                && visibility.tables().binding.clash(id) instanceof Binding.Clash(Rel rel, Value rival, boolean isFault)
                 && isFault) {
             Row other = rival.isReal() ? rows.get(rel, List.of(rival)) : rows.get(plan.bindings, Binding.keyOf(rival));
             Tau culprit = !blames
@@ -763,7 +769,7 @@ public final class Admission {
 
     /** What has come back of a row that an own transaction takes away will go too, unless it has been edited here. */
     private boolean isOnlyEcho(Row child, Row parent) {
-        Image image = curtain.tables().row(child.rel, child.key);
+        Image image = visibility.tables().row(child.rel, child.key);
         Life gone = parent.stateAt(parent.state().txn.previous()).live(parent.rel);
         return gone != null
                 && image.parts().stream().allMatch(part -> part.life().marks.isEmpty())
@@ -779,7 +785,7 @@ public final class Admission {
 
     /** After an own undo, a neighbour's child may lack its parent for a round trip, if that parent is the neighbour's to bring. */
     private boolean willBeMended(Row child, Reference reference) {
-        Tables shown = curtain.tables();
+        Tables shown = visibility.tables();
         Image image = shown.row(child.rel, child.key);
         return reference.parent().access().isKey()
                 && Arrays.stream(reference.child().columns())
@@ -847,20 +853,20 @@ public final class Admission {
         return changes;
     }
 
-    private void publish(List<Slip> slips) {
+    private void publish(List<PendingWrite> slips) {
         List<Step.Change> changes = netChanges();
         SortedSet<Tau> named = new TreeSet<>();
-        for (Slip slip : slips) {
+        for (PendingWrite slip : slips) {
             for (Part part : slip.parts(batch)) {
                 Tau txn = slip.isRepair ? part.txn() : slip.wave;
-                if (!curtain.isHeld(txn) && (slip.cameLive() || hasChanged(part))) {
+                if (!visibility.isHeld(txn) && (slip.cameLive() || hasChanged(part))) {
                     named.add(txn);
                 }
                 // A transaction that has waited here may come wholly in the wave that lets it through.
                 if (!part.txn().equals(txn)
                         && slip.needs.contains(part.txn())
                         && !named.contains(part.txn())
-                        && !curtain.isHeld(part.txn())
+                        && !visibility.isHeld(part.txn())
                         && hasChanged(part)
                         && parts(part.txn()).stream()
                                 .allMatch(each ->

@@ -1,4 +1,4 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +14,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Head;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.meaning.Seal;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;

@@ -1,10 +1,11 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
@@ -66,11 +67,11 @@ public final class Constraints {
 
     private final List<Rules> rules = new ArrayList<>();
     private final Rows rows;
-    private final Curtain curtain;
+    private final Visibility visibility;
 
-    public Constraints(Plan plan, Rows rows, Curtain curtain) {
+    public Constraints(Plan plan, Rows rows, Visibility visibility) {
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         List<Rel> tables = plan.rels.stream().filter(rel -> rel.table != null).toList();
         for (Rel rel : tables) {
             List<Columns> uniques = rel.table.uniques().stream()
@@ -117,14 +118,14 @@ public final class Constraints {
     /** At least so many of the items that show a row with these values, if there are that many. */
     public List<Row> having(Columns by, Value[] values, int enough) {
         Set<Row> found = new LinkedHashSet<>(2);
-        Tables shown = curtain.tables();
+        Tables shown = visibility.tables();
         for (List<Value> spelling : shown.spellings(by.rel, by.access.columns(), probe(by, values))) {
             List<Row> page = null;
             while (found.size() < enough && (page == null || page.size() == PAGE)) {
                 page = rows.find(by.access, spelling, page == null ? null : page.getLast().id, PAGE);
                 for (Row item : page) {
-                    boolean isMerged =
-                            curtain.view(item) == null && curtain.state(item).live(by.rel) != null;
+                    boolean isMerged = visibility.view(item) == null
+                            && visibility.state(item).live(by.rel) != null;
                     Row first = isMerged
                             ? rows.get(
                                     by.rel,
@@ -133,7 +134,7 @@ public final class Constraints {
                                             .getFirst()
                                             .key())
                             : item;
-                    if (Arrays.equals(by.of(curtain.view(first)), values)) {
+                    if (Arrays.equals(by.of(visibility.view(first)), values)) {
                         found.add(first);
                     }
                 }

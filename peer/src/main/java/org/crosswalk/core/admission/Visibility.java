@@ -24,9 +24,9 @@ import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
 /** What readers see: the same folds and the same merge as for mappings, without the events of pending serials and of held transactions. */
-public final class Curtain implements Rows.Hiding, World {
+public final class Visibility implements Rows.Hiding, World {
     /** As the round of an own transaction's stamp, it names what comes back of that from others, which can be held by itself. */
-    static final int ECHO = 1;
+    public static final int ECHO = 1;
 
     private static final class Hidden {
         long source;
@@ -36,16 +36,16 @@ public final class Curtain implements Rows.Hiding, World {
     }
 
     /** The wave of each pending serial. */
-    final Map<Long, Tau> pending = new HashMap<>();
+    public final Map<Long, Tau> pending = new HashMap<>();
 
-    final Set<Tau> held = new HashSet<>();
+    public final Set<Tau> held = new HashSet<>();
 
     private final Map<Key, Map<Long, Hidden>> hiddenCounts = new HashMap<>();
     private final Plan plan;
     private final Batch batch;
     private final Rows rows;
 
-    public Curtain(Plan plan, Batch batch, Rows rows) {
+    public Visibility(Plan plan, Batch batch, Rows rows) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
@@ -61,11 +61,11 @@ public final class Curtain implements Rows.Hiding, World {
     }
 
     /** Who is to be held if this event is. */
-    Tau writer(Event event) {
+    public Tau writer(Event event) {
         return writer(event.txn, event.feed());
     }
 
-    Tau writer(Tau txn, int feed) {
+    public Tau writer(Tau txn, int feed) {
         return txn.inRound(feed > 1 && txn.origin() == plan.self ? ECHO : 0);
     }
 
@@ -78,7 +78,7 @@ public final class Curtain implements Rows.Hiding, World {
     }
 
     /** Hides some matches of a counted claim, or with -1 uncovers them. */
-    void hide(Part.Count count, int sign) {
+    public void hide(Part.Count count, int sign) {
         Map<Long, Hidden> ofRow = hiddenCounts.computeIfAbsent(count.row(), _ -> new HashMap<>(4));
         Hidden hidden = ofRow.computeIfAbsent(count.tally(), _ -> new Hidden());
         hidden.source = Tally.source(count.feed(), count.tally());
@@ -90,7 +90,7 @@ public final class Curtain implements Rows.Hiding, World {
     }
 
     /** Whether some choice of holds may leave the claim without a match, before or after this count is hidden or uncovered. */
-    boolean mayTip(Part.Count count, boolean isToBeHidden) {
+    public boolean mayTip(Part.Count count, boolean isToBeHidden) {
         Hidden hidden = hiddenCounts.getOrDefault(count.row(), Map.of()).get(count.tally());
         return new Tally(batch, count.tally()).total()
                 <= (hidden == null ? 0 : hidden.matches + hidden.ended)
@@ -102,7 +102,7 @@ public final class Curtain implements Rows.Hiding, World {
     }
 
     /** Tells the observer, if there is one, of each event that shows, with the state before it. */
-    State fold(Row row, BiConsumer<State, Event> observer) {
+    public State fold(Row row, BiConsumer<State, Event> observer) {
         Set<Event> flipped = new HashSet<>(0);
         for (Map.Entry<Long, Hidden> entry :
                 hiddenCounts.getOrDefault(row.id, Map.of()).entrySet()) {

@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +17,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
@@ -31,12 +34,12 @@ import org.crosswalk.value.Tau;
 
 /** Decides which waves show: sealed, nothing stuck that may come here unexcused, what it needs shows, and its origin's earlier ones had their turn. */
 public final class Gate implements Pages.Listener {
-    private static final long PATIENCE_MS = Long.getLong("crosswalk.overdueMs", 6_000);
+    private static final long PATIENCE_MS = 6_000;
 
     private static final class Ticket {
         Tau wave = Tau.NONE;
         long sinceMs;
-        final List<Slip> slips = new ArrayList<>(1);
+        final List<PendingWrite> slips = new ArrayList<>(1);
         /** Parked tickets that need this one. */
         Set<Ticket> waiters;
         /** The link, or twice the peer, that it is listed as waiting for; or -1. */
@@ -54,7 +57,7 @@ public final class Gate implements Pages.Listener {
         boolean isReady;
     }
 
-    final Curtain curtain;
+    final Visibility visibility;
     final Relevance relevance;
     final Doubts doubts;
     private final Plan plan;
@@ -76,26 +79,26 @@ public final class Gate implements Pages.Listener {
     private final Set<Integer> followed = new HashSet<>();
 
     private boolean hasNews;
-    public long nowMs;
-    public boolean isRecovering;
-    public long wakeAtMs = Long.MAX_VALUE;
+    private long nowMs;
+    private boolean isRecovering;
+    private long wakeAtMs = Long.MAX_VALUE;
 
-    public Gate(Plan plan, Batch batch, Rows rows, Curtain curtain, Pages pages) {
+    public Gate(Plan plan, Batch batch, Rows rows, Visibility visibility, Pages pages) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
-        this.curtain = curtain;
+        this.visibility = visibility;
         this.pages = pages;
-        relevance = new Relevance(plan, batch, rows, curtain, pages);
+        relevance = new Relevance(plan, batch, rows, visibility, pages);
         doubts = new Doubts(relevance);
         plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream()
                 .mapToInt(plan::peer)
                 .filter(peer -> peer >= 0)
                 .forEach(strict::set);
         batch.forEach(Space.SLIP.key(), (_, value) -> {
-            Slip slip = Slip.read(new Decoder(value));
-            slip.serials.forEach(serial -> curtain.pending.put(serial, slip.wave));
-            slip.parts(batch).forEach(part -> part.counts().forEach(count -> curtain.hide(count, 1)));
+            PendingWrite slip = PendingWrite.read(new Decoder(value));
+            slip.serials.forEach(serial -> visibility.pending.put(serial, slip.wave));
+            slip.parts(batch).forEach(part -> part.counts().forEach(count -> visibility.hide(count, 1)));
             slip.parts.replaceAll((_, _) -> null);
             attach(slip);
         });
@@ -108,6 +111,16 @@ public final class Gate implements Pages.Listener {
             ticket.waitsFor = new Decoder(value).number();
             listed.put(ticket.wave, ticket);
         });
+    }
+
+    public void beginTurn(long nowMs, boolean isRecovering) {
+        this.nowMs = nowMs;
+        this.isRecovering = isRecovering;
+    }
+
+    /** When a seal will be overdue. */
+    public long wakeAtMs() {
+        return wakeAtMs;
     }
 
     /** Whether another peer's transaction has yet to have its turn here. */
@@ -146,9 +159,9 @@ public final class Gate implements Pages.Listener {
 
     /** Stores an arrival. Its main slip waits like the others, unless it has been uncovered already. */
     public void file(Arrival arrival, boolean mainWaits) {
-        Slip main = arrival.main();
+        PendingWrite main = arrival.main();
         arrival.watched.forEach(relevance::watch);
-        for (Slip slip : arrival.slips.values()) {
+        for (PendingWrite slip : arrival.slips.values()) {
             for (Part part : slip.parts.values()) {
                 part.save(batch);
                 if (!part.txn().equals(slip.wave) && listed.containsKey(part.txn())) {
@@ -169,7 +182,7 @@ public final class Gate implements Pages.Listener {
     public void coverEarlyParts(LongSupplier serials) {
         for (Ticket ticket : List.copyOf(tickets.values())) {
             for (Part early : ticket.wave.origin() == plan.self ? List.<Part>of() : Part.allOf(batch, ticket.wave)) {
-                if (!curtain.isPending(early.serial())) {
+                if (!visibility.isPending(early.serial())) {
                     batch.delete(Space.PART.key().tau(early.txn()).number(early.serial()));
                     cover(new Part(early.txn(), serials.getAsLong(), early.rows(), early.counts()));
                 }
@@ -178,17 +191,17 @@ public final class Gate implements Pages.Listener {
     }
 
     private void cover(Part part) {
-        Slip slip = new Slip(part.txn(), false);
+        PendingWrite slip = new PendingWrite(part.txn(), false);
         slip.serials.add(part.serial());
         slip.parts.put(part.txn(), part);
-        curtain.pending.put(part.serial(), part.txn());
-        part.counts().forEach(count -> curtain.hide(count, 1));
+        visibility.pending.put(part.serial(), part.txn());
+        part.counts().forEach(count -> visibility.hide(count, 1));
         Stream.concat(part.rows().stream(), part.counts().stream().map(Part.Count::row))
                 .map(rows::get)
                 .forEach(row -> {
                     rows.reach(row, part.txn());
                     row.events.stream()
-                            .filter(event -> event.txn.equals(part.txn()) && !curtain.isPending(event.born))
+                            .filter(event -> event.txn.equals(part.txn()) && !visibility.isPending(event.born))
                             .forEach(event -> event.born = part.serial());
                     rows.changed(row);
                 });
@@ -198,10 +211,10 @@ public final class Gate implements Pages.Listener {
     }
 
     public void drop(Arrival arrival) {
-        arrival.slips.values().forEach(slip -> slip.uncover(curtain, batch));
+        arrival.slips.values().forEach(slip -> slip.uncover(visibility, batch));
     }
 
-    private void attach(Slip slip) {
+    private void attach(PendingWrite slip) {
         wake(slip.wave).slips.add(slip);
         for (Tau need : slip.needs) {
             if ((!pages.isSealed(need) || isLeftToRepair(need)) && !tickets.containsKey(need)) {
@@ -289,7 +302,7 @@ public final class Gate implements Pages.Listener {
     }
 
     /** The greatest set of waves that may show together. */
-    public List<Slip> decide() {
+    public List<PendingWrite> decide() {
         if (!hasNews && nowMs < wakeAtMs) {
             return List.of();
         }
@@ -306,7 +319,7 @@ public final class Gate implements Pages.Listener {
         }
         while (parkWaiters()) {}
         while (holdBack()) {}
-        List<Slip> shown = new ArrayList<>();
+        List<PendingWrite> shown = new ArrayList<>();
         for (Iterator<Ticket> all = active.values().iterator(); all.hasNext(); ) {
             Ticket ticket = all.next();
             if (ticket.isReady) {
@@ -323,7 +336,7 @@ public final class Gate implements Pages.Listener {
                             Space.EXCUSE.key().tau(ticket.wave),
                             out.list(excuses(ticket), excuse -> excuse.write(out)));
                 }
-                for (Slip slip : ticket.slips) {
+                for (PendingWrite slip : ticket.slips) {
                     batch.delete(slip.key());
                     shown.add(slip);
                 }
@@ -453,11 +466,11 @@ public final class Gate implements Pages.Listener {
         return hasHeld;
     }
 
-    private Set<Slip.Excuse> excuses(Ticket ticket) {
-        Set<Slip.Excuse> excuses = new LinkedHashSet<>();
+    private Set<PendingWrite.Excuse> excuses(Ticket ticket) {
+        Set<PendingWrite.Excuse> excuses = new LinkedHashSet<>();
         if (batch.get(Space.EXCUSE.key().tau(ticket.wave)) instanceof byte[] earlier) {
             Decoder in = new Decoder(earlier);
-            excuses.addAll(in.list(() -> Slip.Excuse.read(in)));
+            excuses.addAll(in.list(() -> PendingWrite.Excuse.read(in)));
         }
         ticket.slips.forEach(slip -> excuses.addAll(slip.excuses));
         return excuses;

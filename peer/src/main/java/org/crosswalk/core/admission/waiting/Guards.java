@@ -1,4 +1,4 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,6 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Head;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;
 import org.crosswalk.value.Value;
@@ -47,7 +56,8 @@ public final class Guards {
         all.add(table);
         for (Term term : driver.terms()) {
             if (driver.table() != guard.table()
-                    && !Target.refers(guard.table(), driver.table())
+                    && guard.table().foreignKeys().stream()
+                            .noneMatch(key -> key.parent().equals(driver.table().name()))
                     && term.value().equals(guard.terms().getFirst().value())) {
                 routed.computeIfAbsent(plan.rel(driver.table().name()), _ -> new LinkedHashSet<>())
                         .add(new Routed(table, term.column()));
@@ -66,17 +76,18 @@ public final class Guards {
                             .map(row -> row.values()[row.rel().key[0]])
                             .toList();
             names.stream()
-                    .flatMap(name -> keys(tables, table, name).stream())
+                    .flatMap(name -> keys(world, table, name).stream())
                     .forEach(key -> world.state(rel, key)
                             .lives(rel)
                             .forEach(life -> visitor.accept(key.get(table.constantPlace), life)));
         }
     }
 
-    private static List<List<Value>> keys(Tables tables, Table table, Value name) {
-        return tables.spellings(table.bySubject.rel(), table.bySubject.columns(), List.of(name)).stream()
-                .flatMap(spelled -> tables.world.find(table.bySubject, spelled).stream())
-                .toList();
+    private List<List<Value>> keys(World world, Table table, Value name) {
+        return new Tables(plan, world)
+                .spellings(table.bySubject.rel(), table.bySubject.columns(), List.of(name)).stream()
+                        .flatMap(spelled -> world.find(table.bySubject, spelled).stream())
+                        .toList();
     }
 
     public boolean routes(Rel rel) {
@@ -91,7 +102,7 @@ public final class Guards {
                     : claim.cell(each.column) instanceof Cell cell ? cell.value() : null;
             if (name != null
                     && world.find(each.guards.bySubject, List.of(name)).isEmpty()
-                    && keys(new Tables(plan, world), each.guards, name).isEmpty()) {
+                    && keys(world, each.guards, name).isEmpty()) {
                 Rel.Access byName = each.guards.byName;
                 return byName == null
                         ? name

@@ -1,4 +1,4 @@
-package org.crosswalk.core.admission;
+package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -25,7 +27,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         SUPPLY
     }
 
-    final Map<Tau, Slip> slips = new LinkedHashMap<>(2);
+    final Map<Tau, PendingWrite> slips = new LinkedHashMap<>(2);
     /** To be looked at once all of it is stored. */
     final List<Change> watched = new ArrayList<>();
 
@@ -36,7 +38,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     /** The link on which it was stuck, or 0. It excuses nothing that is stuck there. */
     private final int via;
 
-    private Slip main;
+    private PendingWrite main;
     private long roundBegan;
 
     public Arrival(Gate gate, Replay replay, Tau wave, Kind kind, int via) {
@@ -61,19 +63,19 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
     }
 
-    public Slip main() {
+    public PendingWrite main() {
         return main != null ? main : slip(wave);
     }
 
-    private Slip slip(Tau of) {
-        Slip slip = of.equals(wave) ? main : slips.get(of);
+    private PendingWrite slip(Tau of) {
+        PendingWrite slip = of.equals(wave) ? main : slips.get(of);
         if (slip == null) {
-            slips.put(of, slip = new Slip(of, kind == Kind.REPAIR));
+            slips.put(of, slip = new PendingWrite(of, kind == Kind.REPAIR));
             main = of.equals(wave) ? slip : main;
         }
         if (slip.serials.isEmpty() || slip.serials.getLast() <= roundBegan) {
             slip.serials.add(replay.nextSerial());
-            gate.curtain.pending.put(replay.serial, of);
+            gate.visibility.pending.put(replay.serial, of);
         }
         return slip;
     }
@@ -84,7 +86,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             return slip(wave).serials.getLast();
         }
         Tau txn = change.txn;
-        Slip slip = slip(
+        PendingWrite slip = slip(
                 kind == Kind.REPAIR && waveOfTwin(row, change) instanceof Tau hidden ? hidden : owner(change, txn));
         Part part = slip.parts.get(txn);
         if (part == null) {
@@ -94,7 +96,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             part.counts()
                     .add(new Part.Count(
                             row.id, tally, change.feed, change.count, change.count < 0 ? change.body : null));
-            gate.curtain.hide(part.counts().getLast(), 1);
+            gate.visibility.hide(part.counts().getLast(), 1);
         } else {
             part.rows().add(row.id);
         }
@@ -106,8 +108,10 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 && Relevance.birth(change).clock() > 1;
         if ((kind == Kind.REMOTE || isRepeated)
                 && gate.relevance.excuse(
-                                change, isRepeated ? Relevance.birth(change) : Slip.Excuse.ofEdit(change.edit), via)
-                        instanceof Slip.Excuse excuse) {
+                                change,
+                                isRepeated ? Relevance.birth(change) : PendingWrite.Excuse.ofEdit(change.edit),
+                                via)
+                        instanceof PendingWrite.Excuse excuse) {
             slip.excuses.add(excuse);
             if (kind == Kind.REPAIR) {
                 main().excuses.add(excuse);
@@ -139,10 +143,10 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                     || !twin.body.equals(change.body)) {
                 continue;
             }
-            Tau bringer = gate.curtain.pending.get(twin.born);
+            Tau bringer = gate.visibility.pending.get(twin.born);
             if (change.count < 0
                     && twin.feed() < change.feed
-                    && gate.curtain.pending.get(twin.died) instanceof Tau taker
+                    && gate.visibility.pending.get(twin.died) instanceof Tau taker
                     && !taker.equals(wave)) {
                 return taker;
             } else if (bringer == null && change.count > 0) {
@@ -171,7 +175,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     }
 
     /** A change waits for the open waves that wrote what it carries, for those that start or end its statement, and for its origin's last change of that. */
-    private void noteNeeds(Slip slip, Row row, Change change, Tau txn) {
+    private void noteNeeds(PendingWrite slip, Row row, Change change, Tau txn) {
         if (!slip.wave.equals(wave)) {
             slip.needs.add(wave);
         }
@@ -200,7 +204,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             if (event.tau.isBefore(change.tau)
                     && event.feed() == change.feed
                     && (int) event.source == change.source
-                    && gate.curtain.pending.get(event.born) instanceof Tau other
+                    && gate.visibility.pending.get(event.born) instanceof Tau other
                     && !other.equals(slip.wave)) {
                 isOrdered = other.origin() == slip.wave.origin();
                 if (isOrdered || event.kind != State.CHANGE && (change.kind == State.CHANGE || event.body.exists())) {
@@ -214,12 +218,12 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     }
 
     /** A repair may bring a statement's events in any order. */
-    private void noteNeedsOfLater(Slip slip, Row row, Change change) {
+    private void noteNeedsOfLater(PendingWrite slip, Row row, Change change) {
         for (int i = row.events.size() - 1; i >= 0 && row.events.get(i).tau.isAfter(change.tau); i--) {
             Event event = row.events.get(i);
             if (event.feed() == change.feed
                     && (int) event.source == change.source
-                    && gate.curtain.pending.get(event.born) instanceof Tau other
+                    && gate.visibility.pending.get(event.born) instanceof Tau other
                     && !other.equals(slip.wave)
                     && !other.isRepair()
                     && (other.origin() == slip.wave.origin()
@@ -229,7 +233,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
     }
 
-    private void need(Slip slip, Tau stamp) {
+    private void need(PendingWrite slip, Tau stamp) {
         if (!stamp.equals(slip.wave) && gate.isOpen(stamp)) {
             slip.needs.add(stamp);
         }
