@@ -12,7 +12,7 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
     /** Rules within a peer are stepped in every round, and those that lead to other peers only in the last round of each hop. */
     public static final int ROUNDS_OF_A_HOP = 4;
 
-    public static final int LAST_ROUND = ROUNDS_OF_A_HOP * Integer.getInteger("crosswalk.lastRound", 250);
+    public static final int LAST_ROUND = ROUNDS_OF_A_HOP * 250;
     /** No transaction runs for so many. The format has room for more. */
     public static final int ROUNDS = 1024;
     /** The origin of the stamps of editions. */
@@ -26,13 +26,11 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
 
     /** In the year 2223. Pages' versions have 53 bits for the microseconds. */
     private static final long LAST_WALL_MS = 8_000_000_000_000L;
-    /** The lab sets clocks back, to type edits as if under an earlier release. */
-    private static final long EARLIEST_DRAWN = Boolean.getBoolean("crosswalk.mayBeOld") ? 2 : FIRST_NEW_CLOCK;
 
     private static final int REPAIR_EVERY = 1_000;
 
     public static long clockAt(long wallMs) {
-        return Math.max(FIRST_NEW_CLOCK + Math.min(wallMs, LAST_WALL_MS) * 1000, EARLIEST_DRAWN);
+        return FIRST_NEW_CLOCK + Math.clamp(wallMs, 0, LAST_WALL_MS) * 1000;
     }
 
     public static Tau stamp(long clock, int origin) {
@@ -141,7 +139,7 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
         if (!text.matches("[0-7][0-9a-f]{15}(-[0-7][0-9a-f]{7}){1,2}")) {
             throw new NumberFormatException("no stamp: " + text);
         }
-        String[] parts = (text + "-0").split("-");
+        String[] parts = (text + "-0").split("-", -1);
         return new Tau(Long.parseLong(parts[0], 16), Integer.parseInt(parts[1], 16), Integer.parseInt(parts[2], 16));
     }
 

@@ -176,7 +176,6 @@ public final class CountCommand implements Callable<Integer> {
         System.out.println(what + ", puts " + bench.putsBySpace(derived) + "\n  busiest, in ms: " + bench.busiest(4)
                 + "\n  for each of " + derived + " derived rows: " + bench.report(derived));
         entered = 0;
-        org.crosswalk.core.replay.Probe.print();
     }
 
     private void commit(Campus campus, List<Edit> edits, Transaction transaction) {

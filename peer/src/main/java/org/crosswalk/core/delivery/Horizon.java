@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The earliest tau at which any peer nearby has paced work. Each peer announces its own <i>floor</i>, and those that take part pass on the
@@ -17,7 +18,8 @@ public final class Horizon {
     private static final long LEASE_MS = 2_500;
 
     /** {@code by} is null for this peer's own. */
-    private record Floor(Tau tau, long version, long sinceMs, Link by) {}
+    private record Floor(
+            Tau tau, long version, long sinceMs, @Nullable Link by) {}
 
     /** Whether a floor has been announced or heard in this turn. */
     public boolean hasMoved;
@@ -75,8 +77,9 @@ public final class Horizon {
     /** Returns when to look again. */
     public long tell(Tau earliestJob, long nowMs, long wallMs) {
         Tau tau = Tau.min(earliestJob, underWay());
-        if (!tau.equals(own.tau) || hasTaken || !tau.equals(NONE) && nowMs >= own.sinceMs + RENEWAL_MS) {
-            untold.put(self, own = new Floor(tau, Math.max(own.version + 1, wallMs), nowMs, null));
+        if (!tau.equals(own.tau) || hasTaken || (!tau.equals(NONE) && nowMs >= own.sinceMs + RENEWAL_MS)) {
+            own = new Floor(tau, Math.max(own.version + 1, wallMs), nowMs, null);
+            untold.put(self, own);
             hasTaken = false;
         }
         if (nowMs < own.sinceMs + LEASE_MS) {

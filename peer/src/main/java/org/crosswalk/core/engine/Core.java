@@ -38,10 +38,12 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the layers together, for one life of a peer. */
 final class Core implements Post.Taker {
-    private record Taken(Link link, Message message, Debt debt) {}
+    private record Taken(
+            Link link, Message message, @Nullable Debt debt) {}
 
     final Plan plan;
     final Limits limits;
@@ -74,7 +76,7 @@ final class Core implements Post.Taker {
         batch.setCounter("run " + meta.run, meta.serial + 1);
         meta.run = nonce >>> 36 | 1;
         isRestored = DiskState.isRestored(batch);
-        replay = new Replay(plan, batch);
+        replay = new Replay(plan, batch, limits);
         replay.serial = meta.serial;
         rows = replay.rows;
         rows.hiding = visibility = new Visibility(plan, batch, rows);
@@ -105,14 +107,16 @@ final class Core implements Post.Taker {
         do {
             meta.clock = Math.max(meta.clock + 1, Tau.clockAt(wallMs));
         } while (Tau.stamp(meta.clock, 0).isRepair() != isRepair);
-        return meta.lastStamp = Tau.stamp(meta.clock, plan.self);
+        meta.lastStamp = Tau.stamp(meta.clock, plan.self);
+        return meta.lastStamp;
     }
 
     Editor editor() {
         return new Editor(plan, rows, visibility, holds.constraints());
     }
 
-    Outcome answerTo(String id, List<Edit> edits) {
+    @Nullable
+    Outcome answerTo(@Nullable String id, List<Edit> edits) {
         if (id == null || !(batch.get(Space.REQUEST.key().text(id)) instanceof byte[] record)) {
             return null;
         }
@@ -124,7 +128,7 @@ final class Core implements Post.Taker {
         return Memo.read(id, in).answer(edits, plan.name(stamp), text);
     }
 
-    Outcome commit(String id, List<Edit> edits) {
+    Outcome commit(@Nullable String id, List<Edit> edits) {
         if (answerTo(id, edits) instanceof Outcome earlier) {
             return earlier;
         }
@@ -162,7 +166,8 @@ final class Core implements Post.Taker {
     /** Runs a transaction as another copy of this peer has logged it. It cannot be refused, only held. */
     void enter(Tau stamp, byte[] logged) {
         List<Change> changes = Change.readLogged(plan, stamp, logged);
-        meta.clock = (meta.lastStamp = stamp).clock();
+        meta.lastStamp = stamp;
+        meta.clock = stamp.clock();
         Arrival arrival = new Arrival(gate, replay, stamp, Arrival.Kind.OWN, 0);
         Firing firing = replay.apply(changes, arrival);
         gate.file(arrival, false);
@@ -171,7 +176,7 @@ final class Core implements Post.Taker {
         jobs.fire(firing, post.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
 
-    void log(Tau stamp, List<Change> changes, Memo memo) {
+    void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         Encoder entry =
                 new Encoder(96 + 64 * changes.size()).tau(meta.lastLogged).number(changes.size());
         for (Change change : changes) {
@@ -186,7 +191,7 @@ final class Core implements Post.Taker {
     }
 
     @Override
-    public void take(Link link, Message message, Debt debt) {
+    public void take(Link link, Message message, @Nullable Debt debt) {
         post.outboxes.begin(debt);
         for (Change change : message.changes()) {
             change.at(change.landing(plan), link.feed, change.edit);
@@ -253,14 +258,15 @@ final class Core implements Post.Taker {
     }
 
     /** Stores changes behind the curtain, and sends on what follows from them. */
-    void apply(List<Change> changes, Collection<Tau> rests, Tau wave, int flags, Debt debt) {
+    void apply(List<Change> changes, Collection<Tau> rests, Tau wave, int flags, @Nullable Debt debt) {
         store(changes, rests, wave, flags, debt).run();
     }
 
     /** Returns how to send on. */
-    private Runnable store(List<Change> changes, Collection<Tau> rests, Tau itsWave, int itsFlags, Debt itsDebt) {
+    private Runnable store(
+            List<Change> changes, Collection<Tau> rests, Tau itsWave, int itsFlags, @Nullable Debt itsDebt) {
         Tau wave = meta.isRecovering ? meta.repair : itsWave;
-        int flags = meta.isRecovering ? Message.REPAIR | itsFlags & Message.PACED : itsFlags;
+        int flags = meta.isRecovering ? Message.REPAIR | (itsFlags & Message.PACED) : itsFlags;
         Debt debt = meta.isRecovering ? post.outboxes.root(wave) : itsDebt;
         Arrival arrival = new Arrival(
                 gate,

@@ -20,12 +20,16 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Work that is done a slice a turn, and keeps its debt open meanwhile: a fan-out, sending a link's timelines again, or a sweep. */
 final class Jobs {
     private static final class Job {
         long id;
+
+        @Nullable
         Debt cause;
+
         int flags;
         Tau wave = Tau.NONE;
         /** Null for a sweep of the earlier lives of {@code swept}, which after a restart begins anew. */
@@ -46,10 +50,10 @@ final class Jobs {
         }
     }
 
-    private static final int FREE_REWRITES = Integer.getInteger("crosswalk.freeRewrites", 2);
-    private static final int FREE_REWRITES_OF_A_REPAIR = Integer.getInteger("crosswalk.freeRepairs", 5);
-    private static final int LAPS_TO_PACE = Integer.getInteger("crosswalk.lapsToPace", 8);
-    private static final int LAPS_TO_JOIN = Integer.getInteger("crosswalk.lapsToJoin", 5);
+    private static final int FREE_REWRITES = 2;
+    private static final int FREE_REWRITES_OF_A_REPAIR = 5;
+    private static final int LAPS_TO_PACE = 8;
+    private static final int LAPS_TO_JOIN = 5;
 
     private final Core core;
     private final Outboxes outboxes;
@@ -76,7 +80,7 @@ final class Jobs {
         return Space.JOB.key().octet(part).fixed64(job.id);
     }
 
-    private Job add(long id, Debt cause, int flags, Tau wave) {
+    private Job add(long id, @Nullable Debt cause, int flags, Tau wave) {
         Job job = new Job();
         job.id = id;
         job.cause = cause;
@@ -94,7 +98,7 @@ final class Jobs {
     }
 
     /** Does the first slice at once. */
-    void fire(Firing firing, Debt cause, int itsFlags, Tau wave, int changes) {
+    void fire(Firing firing, @Nullable Debt cause, int itsFlags, Tau wave, int changes) {
         int flags = cause == null ? itsFlags : pace(itsFlags, wave);
         // A recovery has one job, so that each speaker says its timeline once and in order. It does not outlast a
         // restart.
@@ -105,7 +109,7 @@ final class Jobs {
             }
         }
         outboxes.begin(cause);
-        if (cause != null && core.recovery.isGathering()
+        if ((cause != null && core.recovery.isGathering())
                 || !slice(
                         firing,
                         cause,
@@ -131,9 +135,9 @@ final class Jobs {
         }
         boolean isRunaway = rewrites >= FREE_REWRITES && laps.of(wave) >= LAPS_TO_PACE;
         return isRunaway
-                        || mayJoin(flags, wave)
+                        || (mayJoin(flags, wave)
                                 && (rewrites > 0 || isPacing(wave))
-                                && !horizon().equals(Horizon.NONE)
+                                && !horizon().equals(Horizon.NONE))
                 ? flags | Message.PACED
                 : flags;
     }
@@ -147,7 +151,7 @@ final class Jobs {
                 && jobs.stream().anyMatch(job -> job.wave.equals(wave) && !job.pacedAt.equals(Horizon.NONE));
     }
 
-    private Job putOff(Firing firing, Debt cause, int flags, Tau wave) {
+    private Job putOff(Firing firing, @Nullable Debt cause, int flags, Tau wave) {
         Job job = add(core.replay.nextSerial(), cause, flags, wave);
         job.setFiring(firing);
         core.batch.put(key(job, 0), firing.write(record(job)));
@@ -156,7 +160,7 @@ final class Jobs {
     }
 
     /** What a recursion has put off waits until this peer has lost no support of the wave for a while. */
-    private void awaitLull(Firing firing, Debt cause, int flags, Tau wave) {
+    private void awaitLull(Firing firing, @Nullable Debt cause, int flags, Tau wave) {
         long releaseMs = core.post.nowMs + lulls.lullMs(wave, firing.isPutOff);
         if (firing.putOff != null) {
             outboxes.begin(cause);
@@ -182,7 +186,7 @@ final class Jobs {
         return Tau.min(floor(), core.post.horizon.elsewhere(core.post.nowMs));
     }
 
-    private void awaitHorizon(Tau tau, Firing rest, Debt cause, int flags, Tau wave) {
+    private void awaitHorizon(Tau tau, Firing rest, @Nullable Debt cause, int flags, Tau wave) {
         jobs.stream()
                 .filter(job -> job.pacedAt.equals(tau) && job.wave.equals(wave))
                 .forEach(job -> rest.leaveTo(job.firing));
@@ -193,7 +197,7 @@ final class Jobs {
     }
 
     /** Unless it is paced, a wave never waits for the horizon with its own transaction. */
-    private boolean slice(Firing firing, Debt cause, int itsFlags, Tau wave, int work) {
+    private boolean slice(Firing firing, @Nullable Debt cause, int itsFlags, Tau wave, int work) {
         boolean isPaced = Message.isPaced(itsFlags);
         boolean isDone = firing.run(
                 work,
@@ -264,7 +268,7 @@ final class Jobs {
                 outboxes.send(
                         link,
                         job.cause,
-                        job.flags & ~Message.PACED | flags & Message.PACED,
+                        (job.flags & ~Message.PACED) | (flags & Message.PACED),
                         job.wave,
                         Set.of(),
                         theirs);
@@ -277,7 +281,7 @@ final class Jobs {
         return firing.resendTo < 0 || firing.after >= link.resentAt;
     }
 
-    void sweep(Link link, Debt cause, Tau wave) {
+    void sweep(Link link, @Nullable Debt cause, Tau wave) {
         Job job = add(core.replay.nextSerial(), cause, Message.REPAIR, wave);
         job.swept = link;
         outboxes.begin(cause);

@@ -37,13 +37,14 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
 public final class ThirdEngine implements Engine {
-    private record Submission(long request, String id, List<Edit> edits) {}
+    private record Submission(long request, @Nullable String id, List<Edit> edits) {}
 
     /** A frame, or without one a new connection; -1 is none. */
-    private record Input(String neighbour, long connection, byte[] frame) {}
+    private record Input(String neighbour, long connection, byte @Nullable [] frame) {}
 
     private static final int EDITS_PER_TURN = 1_000;
     private static final int CHANGES_PER_TURN = 3_000;
@@ -71,7 +72,7 @@ public final class ThirdEngine implements Engine {
         nonces = new SplittableRandom(identity.nonce());
         Meta found = new Meta(new Batch(store));
         isOffline = found.isOffline;
-        open(found.isRecovering || found.wasBlank && identity.hasRunBefore());
+        open(found.isRecovering || (found.wasBlank && identity.hasRunBefore()));
     }
 
     private void open(boolean startsOver) {
@@ -83,12 +84,12 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public void submit(long request, String id, List<Edit> edits) {
+    public void submit(long request, @Nullable String id, List<Edit> edits) {
         submissions.add(new Submission(request, id, edits));
     }
 
     @Override
-    public Optional<Outcome> answerTo(String id, List<Edit> edits) {
+    public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
         return Optional.ofNullable(core.answerTo(id, edits));
     }
 
@@ -138,7 +139,7 @@ public final class ThirdEngine implements Engine {
             } else {
                 core.post.read(input.neighbour, input.frame);
             }
-            if (core.post.isOldCopy || core.isRestored && core.post.hasMetNeighbour) {
+            if (core.post.isOldCopy || (core.isRestored && core.post.hasMetNeighbour)) {
                 open(true);
                 mustSync |= begin(timeMs, wallMs);
                 inputs.clear();
@@ -148,7 +149,8 @@ public final class ThirdEngine implements Engine {
         core.meta.isOffline = isOffline;
         isBusy = core.recovery.takesMessages() && core.post.take(CHANGES_PER_TURN);
         core.applyTaken();
-        boolean hasWorked = core.jobs.work() | core.recovery.work();
+        boolean hasWorked = core.jobs.work();
+        hasWorked |= core.recovery.work();
         core.post.settle();
         core.show();
         List<Ready.Answer> answers = new ArrayList<>();
@@ -266,7 +268,7 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public List<Hold> held(String afterCursor, int limit) {
+    public List<Hold> held(@Nullable String afterCursor, int limit) {
         SortedMap<Tau, Hold> holds = new TreeMap<>();
         Tau after = afterCursor == null ? Tau.NONE : Tau.parse(afterCursor);
         core.holds.list(after, limit, holds);
@@ -282,7 +284,7 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public Conflicts conflicts(Table table, List<Value> afterKey) {
+    public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
         throw new UnsupportedOperationException("conflicts are not supported");
     }
 
@@ -308,7 +310,7 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public Optional<Step.Part> part(long step, byte[] place) {
+    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
         return Optional.empty();
     }
 
@@ -329,19 +331,22 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public List<Step.Change> rows(Table table, List<Value> afterKey, int limit) {
+    public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
         Rel rel = plan.rel(table.name());
         List<Step.Change> found = new ArrayList<>();
         Key after = afterKey == null ? null : core.rows.get(rel, storedKey(rel, afterKey)).id;
-        for (List<Row> page;
-                !core.meta.isRecovering && found.size() < limit && !(page = core.rows.page(rel, after, 256)).isEmpty();
-                core.rows.trim()) {
+        while (!core.meta.isRecovering && found.size() < limit) {
+            List<Row> page = core.rows.page(rel, after, 256);
+            if (page.isEmpty()) {
+                break;
+            }
             for (Row row : page) {
                 if (found.size() < limit && core.visibility.view(row) instanceof Value[] shown) {
                     found.add(new Step.Change(table, Sheet.pick(shown, rel.key), List.of(shown)));
                 }
             }
             after = page.getLast().id;
+            core.rows.trim();
         }
         return found;
     }

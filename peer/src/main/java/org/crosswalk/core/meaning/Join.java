@@ -17,6 +17,7 @@ import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Junction;
 import org.crosswalk.value.Operator;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** How a rule's matches are found from a row of its driver. Each step uses all that is known by then, conditions included. */
 final class Join {
@@ -34,8 +35,10 @@ final class Join {
     /** For each body atom, whether each column of its key stands in the head. */
     final boolean[][] isKeySelected;
     /** Null unless a guard's constant picks this rule. */
+    @Nullable
     Switch guard;
 
+    @Nullable
     Value guardConstant;
 
     private final Set<Integer> known;
@@ -60,7 +63,7 @@ final class Join {
         while (!open.isEmpty()) {
             Integer next = Collections.max(
                     open, Comparator.comparingInt(this::promise).thenComparing(Comparator.reverseOrder()));
-            open.remove(next);
+            open.removeIf(next::equals);
             Rel rel = plan.rel(rule.body.get(next).table().name());
             steps.add(isSwitch(next) && steps.isEmpty() ? switchStep(next, rel) : step(next, rel));
             steps.getLast().access.isWatched = true;

@@ -8,13 +8,14 @@ import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that satisfy a mapping's body, one for each atom. It is broken if a condition cannot be computed. */
 record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     private static final Value NOT_COMPUTED = Unknown.ERROR.of(new Encoder());
 
     /** All matches with this driver. For a ghost, a parent that {@code tables} lacks may be in {@code spare}, which is otherwise null. */
-    static List<Match> all(Join join, Image driver, Tables tables, Tables spare) {
+    static List<Match> all(Join join, Image driver, Tables tables, @Nullable Tables spare) {
         List<Match> found = new ArrayList<>(1);
         Match empty = new Match(
                 join,
@@ -30,7 +31,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     }
 
     /** With this row as that atom, or null if it does not fit. */
-    private Match with(int atom, Image row) {
+    private @Nullable Match with(int atom, Image row) {
         Value[] more = slots.clone();
         for (Term term : join.rule.terms[atom]) {
             Value value = row.values()[term.column()];
@@ -46,6 +47,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     }
 
     /** With other images of the same rows, or null if those do not match. */
+    @Nullable
     Match seenAs(Image[] others) {
         Match match = new Match(join, others, new Value[slots.length], false);
         for (int atom = 0; atom < others.length && match != null; atom++) {
@@ -57,10 +59,10 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     private static boolean joins(Value one, Value other) {
         return !(one instanceof Value.Null)
                 && (one.equals(other)
-                        || !(one instanceof Value.Text) && Rel.comparable(one).equals(Rel.comparable(other)));
+                        || (!(one instanceof Value.Text) && Rel.comparable(one).equals(Rel.comparable(other))));
     }
 
-    private void complete(int next, Tables tables, Tables spare, List<Match> found) {
+    private void complete(int next, Tables tables, @Nullable Tables spare, List<Match> found) {
         if (next == join.steps.size()) {
             Boolean passes = passes(slots);
             if (passes == null || passes) {
@@ -71,7 +73,8 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
         Join.Step step = join.steps.get(next);
         Value[] values = new Value[step.probes().size()];
         for (int i = 0; i < values.length; i++) {
-            if ((values[i] = step.access().probe(i, compute(step.probes().get(i), slots))) instanceof Value.Null) {
+            values[i] = step.access().probe(i, compute(step.probes().get(i), slots));
+            if (values[i] instanceof Value.Null) {
                 return;
             }
         }
@@ -81,7 +84,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
                 : candidates) {
             boolean isOthersGuard = next == 0
                     && join.guard != null
-                    && !join.guardConstant.equals(row.values()[join.guard.constantColumn()]);
+                    && !row.values()[join.guard.constantColumn()].equals(join.guardConstant);
             if (!isOthersGuard && with(step.atom(), row) instanceof Match more) {
                 more.complete(next + 1, tables, spare, found);
             }
@@ -103,11 +106,12 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     }
 
     /** Null if that cannot be computed. */
+    @Nullable
     Boolean passes(Value[] values) {
         Boolean verdict = true;
         for (Expression condition : join.rule.mapping.conditions()) {
             Value result = compute(condition, values);
-            if (result == NOT_COMPUTED) {
+            if (NOT_COMPUTED.equals(result)) {
                 verdict = null;
             } else if (!(result instanceof Value.Bool(boolean holds) && holds)) {
                 return false;

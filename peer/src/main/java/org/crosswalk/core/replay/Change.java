@@ -38,6 +38,7 @@ public final class Change {
     /** Which edit of the wave's transaction caused it. */
     public int edit;
     /** At the receiver: where it lands, and by which life of which link it came; 0 is own edits and 1 own rules. */
+    @SuppressWarnings("NullAway.Init") // A change on its way to another peer has none, and nobody asks for it there.
     public Rel rel;
 
     public int feed;
@@ -111,6 +112,11 @@ public final class Change {
     public Change at(Rel landing, int by, int ofEdit) {
         rel = landing;
         feed = by;
+        edit = ofEdit;
+        return this;
+    }
+
+    Change causedBy(int ofEdit) {
         edit = ofEdit;
         return this;
     }

@@ -16,6 +16,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Speakers that are to be run again: some by name, and the readers of some slots. Each compares what it says now with what it has said,
@@ -44,7 +45,7 @@ public final class Firing {
     /** Whether the last slice has ended a support round a recursion. */
     public boolean hasLost;
     /** What the last slice has left until such ends have stopped coming, or null. */
-    public Firing putOff;
+    public @Nullable Firing putOff;
     /** If not -1, it only repeats all that was ever said to this peer. */
     public final int resendTo;
 
@@ -63,7 +64,7 @@ public final class Firing {
     private final Map<Key, Tau> done = new HashMap<>();
     // The cursor: the last reader of the first slot, or in a resend the table and its last row.
     private int relAt;
-    private Key lastDone;
+    private @Nullable Key lastDone;
     private int budget;
     private Tau horizon = Tau.NONE;
 
@@ -107,7 +108,8 @@ public final class Firing {
         lastDone =
                 !slots.isEmpty() && other.slots.containsKey(slots.firstEntry().getKey()) ? null : lastDone;
         other.speakers.forEach((speaker, cause) -> speakers.merge(speaker, cause, Cause::and));
-        other.slots.forEach((slot, cause) -> wakeReaders(slot, cause.from, cause.edit, other.concerned.get(slot)));
+        other.slots.forEach(
+                (slot, cause) -> wakeReaders(slot, cause.from, cause.edit, other.concerned.getOrDefault(slot, -1L)));
     }
 
     public boolean isEmpty() {
@@ -151,7 +153,7 @@ public final class Firing {
         while (budget > 0 && !slots.isEmpty()) {
             int limit = Math.max(budget / WORK_OF_A_STEP, 17);
             List<Key> page = replay.readers.page(slots.firstEntry().getKey(), lastDone, limit);
-            long tables = concerned.get(slots.firstEntry().getKey());
+            long tables = concerned.getOrDefault(slots.firstEntry().getKey(), -1L);
             for (Key speaker : page) {
                 if ((tables >>> Decoder.ofKey(speaker.bytes()).integer() & 1) != 0) {
                     rerun(speaker, slots.firstEntry().getValue());
@@ -172,8 +174,6 @@ public final class Firing {
         if (done.getOrDefault(speaker, Row.NEVER).isAtMost(cause.from)) {
             return Set.of();
         }
-        long began = Probe.now();
-        int before = budget;
         Row row = replay.rows.get(speaker);
         Rerun rerun = new Rerun(
                 replay,
@@ -183,7 +183,7 @@ public final class Firing {
                     if (!(replay.resends.get(peer) instanceof Firing resend && resend.willRepeat(row))) {
                         send(peer, change, cause.edit);
                     } else {
-                        spared.computeIfAbsent(peer, _ -> new ArrayList<>()).add(change.at(null, 1, cause.edit));
+                        spared.computeIfAbsent(peer, _ -> new ArrayList<>()).add(change.causedBy(cause.edit));
                     }
                 },
                 this::restOn);
@@ -196,16 +196,6 @@ public final class Firing {
                     .wake(speaker, rerun.stoppedAt, cause.edit);
         }
         hasRetracted |= rerun.hasRetracted && !row.rel.isEager;
-        if (Probe.IS_ON) {
-            String by = slots.isEmpty() || cause != slots.firstEntry().getValue()
-                    ? "name"
-                    : Probe.causes.get(slots.firstEntry().getKey());
-            Probe.count(
-                    "steps of " + (isLocal ? "local " : "") + row.rel.table.name() + (rerun.hasSpoken ? "" : " in vain")
-                            + (rerun.hasRetracted ? " retracting" : "") + ", woken by " + by,
-                    (before - budget) / WORK_OF_A_STEP,
-                    began);
-        }
         if (rerun.siblings.isEmpty()) {
             done.put(speaker, cause.from);
         }
@@ -231,7 +221,7 @@ public final class Firing {
 
     private void send(int peer, Change change, int edit) {
         output.computeIfAbsent(peer, _ -> new ArrayList<>())
-                .add(change.at(isLocal ? change.landing(replay.plan) : null, 1, edit));
+                .add(isLocal ? change.at(change.landing(replay.plan), 1, edit) : change.causedBy(edit));
     }
 
     private void restOn(int peer, Stamps transactions) {
@@ -245,7 +235,11 @@ public final class Firing {
     private boolean resend() {
         for (; relAt < replay.plan.rels.size(); relAt++, lastDone = null) {
             Rel rel = replay.plan.rels.get(relAt);
-            for (List<Row> page; rel.speaksAbroad && !(page = replay.rows.page(rel, lastDone, 64)).isEmpty(); ) {
+            while (rel.speaksAbroad) {
+                List<Row> page = replay.rows.page(rel, lastDone, 64);
+                if (page.isEmpty()) {
+                    break;
+                }
                 page.forEach(this::resend);
                 lastDone = page.getLast().id;
                 if ((budget -= WORK_OF_A_STEP * page.size()) <= 0) {
@@ -270,8 +264,8 @@ public final class Firing {
     /** Whether this resend has yet to come to a speaker. What that says meanwhile is not sent. */
     boolean willRepeat(Row row) {
         return row.rel.index > relAt
-                || row.rel.index == relAt
-                        && (lastDone == null || Arrays.compareUnsigned(row.id.bytes(), lastDone.bytes()) > 0);
+                || (row.rel.index == relAt
+                        && (lastDone == null || Arrays.compareUnsigned(row.id.bytes(), lastDone.bytes()) > 0));
     }
 
     /** What is left to do. That only shrinks from its front, so the cursor need only count. */

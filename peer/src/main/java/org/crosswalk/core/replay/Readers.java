@@ -8,6 +8,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who has ever read a slot, which is an item or an entry of an index. A reader is a speaker, or a question that many speakers share.
@@ -72,7 +73,7 @@ final class Readers {
     }
 
     /** Up to so many remote speakers of a slot, after the given one. */
-    List<Key> page(long slot, Key after, int limit) {
+    List<Key> page(long slot, @Nullable Key after, int limit) {
         List<Key> speakers = new ArrayList<>();
         Encoder first = prefix(slot).octet(REMOTE);
         batch.scan(

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -17,6 +18,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
@@ -46,10 +48,10 @@ public final class Replay {
     private final List<Row> touched = new ArrayList<>();
     private long began;
 
-    public Replay(Plan plan, Batch batch) {
+    public Replay(Plan plan, Batch batch, Limits limits) {
         this.plan = plan;
         this.batch = batch;
-        rows = new Rows(plan, batch);
+        rows = new Rows(plan, batch, limits);
         readers = new Readers(batch);
         sayings = new Sayings(batch);
     }
@@ -101,7 +103,7 @@ public final class Replay {
     }
 
     /** A recursion is run in the order of tau. So what was said too soon meets its retraction here, and does not run round a cycle ahead of it. */
-    private static List<Change> earliest(List<Change> more, TreeMap<Tau, List<Change>> waiting) {
+    private static List<Change> earliest(List<Change> more, NavigableMap<Tau, List<Change>> waiting) {
         more.forEach(change ->
                 waiting.computeIfAbsent(change.tau, _ -> new ArrayList<>()).add(change));
         return waiting.isEmpty() ? List.of() : waiting.pollFirstEntry().getValue();
@@ -111,19 +113,8 @@ public final class Replay {
     private void wake(Row row, int edit, Firing local, Firing remote) {
         List<State> states = new ArrayList<>(2);
         List<State> fresh = new ArrayList<>(2);
-        long probed = Probe.now();
         Tau from = row.review(states, fresh);
         rows.index(row, states.getFirst(), fresh);
-        if (Probe.IS_ON && row.rel.table != null) {
-            Probe.count(
-                    "moments folded of " + row.rel.table.name() + (from.equals(Row.NEVER) ? ", no news" : ""),
-                    fresh.size(),
-                    probed);
-            Probe.count(
-                    "inputs of " + row.rel.table.name() + (from.equals(Row.NEVER) ? ", no news" : ""),
-                    row.state().inputs.size(),
-                    probed);
-        }
         if (from.equals(Row.NEVER)) {
             return;
         }
@@ -146,10 +137,6 @@ public final class Replay {
         }
         if (rows.isLookedUp(row.rel.byKey)) {
             slots.add(row.id.hash());
-        }
-        if (Probe.IS_ON && row.rel.table != null) {
-            slots.forEach(slot -> readers.wake(
-                    slot, _ -> {}, listed -> Probe.causes.put(listed, row.rel.table.name() + ": " + Row.difference)));
         }
         slots.forEach(slot -> readers.wake(
                 slot,

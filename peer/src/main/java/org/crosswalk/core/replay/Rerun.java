@@ -1,5 +1,7 @@
 package org.crosswalk.core.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -19,6 +21,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps one speaker again from some tau on: there, and then whenever something that it has read changes. What differs from its stored
@@ -47,12 +50,9 @@ final class Rerun {
     private final Set<Row> covered = new HashSet<>();
 
     /** The items that indexes have given, by the very keys that were handed out. */
-    private final Map<List<Value>, Row> listed = new IdentityHashMap<>(4);
+    private final IdentityHashMap<List<Value>, Row> listed = new IdentityHashMap<>(4);
 
     private final Set<Read> reads = new HashSet<>();
-
-    /** Whether it has stored a new saying. */
-    boolean hasSpoken;
 
     private Tau now = Tau.NONE;
     private Tau nextNews = Tau.NONE;
@@ -124,7 +124,7 @@ final class Rerun {
         return Math.max(steps, 1);
     }
 
-    private static List<Object> events(Sayings.Saying saying, Sayings.Saying earlier) {
+    private static List<Object> events(Sayings.@Nullable Saying saying, Sayings.Saying earlier) {
         List<Object> events = new ArrayList<>();
         if (saying != null) {
             saying.emit(earlier, 1, (peer, change) -> events.add(List.of(peer, change, change.count)));
@@ -140,7 +140,7 @@ final class Rerun {
         Said sent = old.get(sentAt).said();
         hasLost = hasLost || said.hasLostFrom(sent, replay.plan.atlas);
         Said less = hasLost || isWary ? said.within(sent, replay.plan.atlas) : said;
-        putOffFrom = less == said && !hasLost ? putOffFrom : Tau.min(putOffFrom, now);
+        putOffFrom = less.equals(said) && !hasLost ? putOffFrom : Tau.min(putOffFrom, now);
         return less;
     }
 
@@ -165,12 +165,11 @@ final class Rerun {
                 before.emit(old.get(was - 2), -1, summing);
             }
             if (after == null) {
-                replay.sayings.delete(speaker, isLocal, before);
+                replay.sayings.delete(speaker, isLocal, requireNonNull(before));
                 continue;
             }
             after.emit(made.get(is - 2), 1, summing);
             if (!after.equals(before)) {
-                hasSpoken = true;
                 replay.sayings.put(speaker, isLocal, after);
             }
         }

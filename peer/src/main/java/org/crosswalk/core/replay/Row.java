@@ -9,6 +9,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A keyed item: a checkpoint, and the events since in the order of tau. Older events are in segments of the same form. */
 public final class Row {
@@ -32,14 +33,11 @@ public final class Row {
     /** It has events in hand that its stored checkpoint covers. */
     public boolean isUnpacked;
     /** For admission: what readers see of it if that is known, and its notes in the current trial. */
-    public State shownState;
+    public @Nullable State shownState;
 
-    public Value[] shown;
+    public Value @Nullable [] shown;
     public boolean isShownKnown;
-    public Object touch;
-
-    /** For {@link Probe}. */
-    static String difference;
+    public @Nullable Object touch;
 
     /** After a review: the tables whose remote speakers can tell, as {@link Rel#concerned} gives them. */
     long concerned;
@@ -90,7 +88,7 @@ public final class Row {
     private int firstAfter(Tau tau) {
         int low = 0;
         for (int high = moments.size(); low < high; ) {
-            int middle = low + high >>> 1;
+            int middle = (low + high) >>> 1;
             if (moments.get(middle).tau.isAtMost(tau)) {
                 low = middle + 1;
             } else {
@@ -117,7 +115,8 @@ public final class Row {
                 if (!moments.isEmpty() && moments.getLast().tau.equals(event.tau)) {
                     moments.removeLast();
                 }
-                moments.add(new Moment(event.tau, state = event.appliedTo(state, rel)));
+                state = event.appliedTo(state, rel);
+                moments.add(new Moment(event.tau, state));
             }
         }
     }
@@ -174,14 +173,15 @@ public final class Row {
                     old < replaced.size() ? replaced.get(old).tau : NEVER,
                     now < moments.size() ? moments.get(now).tau : NEVER);
             if (old < replaced.size() && replaced.get(old).tau.equals(tau)) {
-                had.add(was = replaced.get(old++).state);
+                was = replaced.get(old++).state;
+                had.add(was);
             }
             if (now < moments.size() && moments.get(now).tau.equals(tau)) {
-                has.add(is = moments.get(now++).state);
+                is = moments.get(now++).state;
+                has.add(is);
             }
             first = first.equals(NEVER) && !is.looksLike(was, rel) ? tau : first;
             concerned |= first.equals(NEVER) ? 0 : rel.concerned(key, is, was);
-            difference = Probe.IS_ON && first.equals(tau) ? is.difference(was, rel) : difference;
         }
         changedFrom = NEVER;
         replaced = List.of();

@@ -1,5 +1,7 @@
 package org.crosswalk.core.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -13,12 +15,14 @@ import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The rows in the store, with a bounded cache. An index lists every row that has ever had a value, so callers test what they find. */
 public final class Rows {
@@ -29,9 +33,6 @@ public final class Rows {
         boolean shows(Event event);
     }
 
-    private static final int CACHED = Integer.getInteger("crosswalk.cachedRows", 4_000);
-    private static final int SEGMENT = Integer.getInteger("crosswalk.segment", 8);
-    private static final int MOST_PENDING = 4 * SEGMENT;
     private static final int SMALL = 16;
     private static final byte[] BLANK = {0};
 
@@ -43,11 +44,14 @@ public final class Rows {
     private static final int MOVED = 3;
 
     public final Batch batch;
+
+    @SuppressWarnings("NullAway.Init") // Admission reads rows, so it is made later, and then sets these two.
     public Hiding hiding;
     /** Whether some reader may not see a transaction yet. */
-    public Predicate<Tau> isUnsettled;
+    public Predicate<Tau> isUnsettled = _ -> false;
 
     private final Plan plan;
+    private final Limits limits;
     private final LinkedHashMap<Key, Row> cache = new LinkedHashMap<>(1024, 0.75f, true);
     private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
     private final long[][] happened;
@@ -55,7 +59,8 @@ public final class Rows {
     /** The dirty rows that a scan may not find yet. */
     private final List<Row> unwritten = new ArrayList<>();
 
-    public Rows(Plan plan, Batch batch) {
+    public Rows(Plan plan, Batch batch, Limits limits) {
+        this.limits = limits;
         this.plan = plan;
         this.batch = batch;
         happened = plan.rels.stream()
@@ -153,7 +158,7 @@ public final class Rows {
         return get(id, null);
     }
 
-    private Row get(Key id, byte[] record) {
+    private Row get(Key id, byte @Nullable [] record) {
         Row row = cache.get(id);
         if (row != null) {
             return row;
@@ -167,7 +172,7 @@ public final class Rows {
         return load(new Row(id, rel, List.of(key)), record != null ? record : batch.get(id.bytes()));
     }
 
-    private Row load(Row row, byte[] record) {
+    private Row load(Row row, byte @Nullable [] record) {
         if (record != null && record.length > BLANK.length) {
             row.isStored = true;
             Arrays.fill(row.isSilent, false);
@@ -178,7 +183,7 @@ public final class Rows {
     }
 
     /** Up to so many rows that may have these values, after the given row. */
-    public List<Row> find(Rel.Access access, List<Value> values, Key after, int limit) {
+    public List<Row> find(Rel.Access access, List<Value> values, @Nullable Key after, int limit) {
         if (access.isKey()) {
             return after == null && mayHave(access.rel(), values) ? List.of(get(access.rel(), values)) : List.of();
         }
@@ -220,7 +225,7 @@ public final class Rows {
         };
     }
 
-    List<Row> find(Rel.Access access, Key asked, Key after, int limit) {
+    List<Row> find(Rel.Access access, Key asked, @Nullable Key after, int limit) {
         List<Row> rows = new ArrayList<>(4);
         List<Key> known = isEmpty(access)
                 ? List.of()
@@ -258,7 +263,7 @@ public final class Rows {
     }
 
     /** It has the rows that are new in this turn too. */
-    public List<Row> page(Rel rel, Key after, int limit) {
+    public List<Row> page(Rel rel, @Nullable Key after, int limit) {
         unwritten.stream().filter(row -> row.isStored).forEach(row -> batch.put(row.id.bytes(), BLANK));
         unwritten.clear();
         return find(new Rel.Access(rel, new int[0], -1), List.of(), after, limit);
@@ -268,7 +273,7 @@ public final class Rows {
     public boolean reach(Row row, Tau tau) {
         int before = row.segments;
         while (row.segments > 0 && row.baseTau.isAtLeast(tau)) {
-            row.read(batch.get(segment(row, row.segments - 1)));
+            row.read(requireNonNull(batch.get(segment(row, row.segments - 1))));
             row.isUnpacked = true;
         }
         return row.segments != before;
@@ -372,22 +377,23 @@ public final class Rows {
 
     /** Only while nobody has a row in hand. */
     public void trim() {
-        while (dirty.isEmpty() && cache.size() > CACHED) {
+        while (dirty.isEmpty() && cache.size() > limits.cachedRows()) {
             cache.pollFirstEntry();
         }
-        while (found.size() > CACHED / 4) {
+        while (found.size() > limits.cachedRows() / 4) {
             found.pollFirstEntry();
         }
     }
 
     /** Hidden events are archived too, and left out of the readers' checkpoint. Whoever uncovers one brings it back. */
     private void archive(Row row) {
+        int segment = limits.eventsPerSegment();
         int from = 0;
-        for (int end = 1; end < row.events.size() && row.events.size() - from > SEGMENT + SEGMENT / 2; end++) {
+        for (int end = 1; end < row.events.size() && row.events.size() - from > segment + segment / 2; end++) {
             Event last = row.events.get(end - 1);
-            if (last.anti || last.died != 0 || row.events.size() < MOST_PENDING && hiding.isPending(last.born)) {
+            if (last.anti || last.died != 0 || (row.events.size() < 4 * segment && hiding.isPending(last.born))) {
                 break;
-            } else if (end - from < SEGMENT || row.events.get(end).tau.equals(last.tau)) {
+            } else if (end - from < segment || row.events.get(end).tau.equals(last.tau)) {
                 continue;
             }
             batch.put(segment(row, row.segments), row.write(from, end));

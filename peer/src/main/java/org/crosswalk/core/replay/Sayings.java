@@ -14,6 +14,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** The timeline of what each speaker has said: one record for each tau at which that changed, the latest first. */
 final class Sayings {
@@ -21,7 +22,7 @@ final class Sayings {
      * @param dead the births whose ends then said that they were deleted at their origin
      * @param seam mostly null. If a rewrite has stopped just before this saying: what its events were sent as a difference from
      */
-    record Saying(Tau tau, Said said, Stamps dead, Said seam) {
+    record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
         static final Saying NONE = new Saying(Tau.NONE, Said.NOTHING, Stamps.NONE, null);
 
         /** The events that lead here from an earlier one, or with -1 their retractions. They happen one round later. */

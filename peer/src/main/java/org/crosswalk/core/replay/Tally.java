@@ -32,7 +32,7 @@ public final class Tally {
     private final Batch batch;
     private final long id;
     private final List<Entry> root;
-    private Map<Integer, List<Entry>> nodes;
+    private final Map<Integer, List<Entry>> nodes = new HashMap<>(0);
     private int lastNode;
 
     public Tally(Batch batch, long id) {
@@ -65,8 +65,8 @@ public final class Tally {
     private void crossings(List<Entry> node, Tau from, int few, long count, Set<Crossing> found) {
         for (int i = 0; i < node.size(); count += node.get(i++).sum) {
             Entry entry = node.get(i);
-            if (count >= few && count + entry.least >= few
-                    || i + 1 < node.size() && node.get(i + 1).tau.isBefore(from)) {
+            if ((count >= few && count + entry.least >= few)
+                    || (i + 1 < node.size() && node.get(i + 1).tau.isBefore(from))) {
                 continue;
             }
             if (entry.child != 0) {
@@ -106,11 +106,12 @@ public final class Tally {
         int at = node.size() - 1;
         while (at >= 0
                 && (node.get(at).tau.isAfter(tau)
-                        || node.get(at).tau.equals(tau) && node.get(at).member.isAfter(member))) {
+                        || (node.get(at).tau.equals(tau) && node.get(at).member.isAfter(member)))) {
             at--;
         }
         if (!node.isEmpty() && node.getFirst().child != 0) {
-            int number = node.remove(at = Math.max(at, 0)).child;
+            at = Math.max(at, 0);
+            int number = node.remove(at).child;
             add(node(number), tau, member, more);
             store(node, at, node(number), number);
         } else if (at >= 0
@@ -144,12 +145,7 @@ public final class Tally {
     }
 
     private List<Entry> node(int number) {
-        nodes = nodes == null ? new HashMap<>() : nodes;
-        List<Entry> node = nodes.get(number);
-        if (node == null) {
-            nodes.put(number, node = read(number));
-        }
-        return node;
+        return nodes.computeIfAbsent(number, this::read);
     }
 
     private Encoder key(int number) {

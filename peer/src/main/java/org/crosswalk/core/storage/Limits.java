@@ -7,7 +7,14 @@ package org.crosswalk.core.storage;
  * @param unsealedRows how much of its own transactions an origin has under way
  * @param untakenBytes how much is sent on a link before the neighbour has taken it in
  * @param rowsPerSlice how much of a large piece of work is done in one turn
+ * @param cachedRows how many rows are kept in memory between turns
+ * @param eventsPerSegment how many of a row's older events are archived together
  */
-public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice) {
+public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice, int cachedRows, int eventsPerSegment) {
     public static final Limits USUAL = new Limits(4_000, 256 * 1024, 256);
+
+    /** With a cache as small as the window, and segments that shrink with the slices. */
+    public Limits(int unsealedRows, int untakenBytes, int rowsPerSlice) {
+        this(unsealedRows, untakenBytes, rowsPerSlice, unsealedRows, Math.clamp(rowsPerSlice, 1, 8));
+    }
 }

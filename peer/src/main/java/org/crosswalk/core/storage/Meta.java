@@ -5,6 +5,7 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** All single numbers, in one record that a turn writes once at most. */
 public final class Meta {
@@ -32,12 +33,12 @@ public final class Meta {
 
     public boolean isRecovering;
     public boolean isOffline;
-    private byte[] written;
+    private byte @Nullable [] written;
 
     public Meta(Batch batch) {
         written = batch.get(Space.META.key());
         wasBlank = written == null;
-        if (!wasBlank) {
+        if (written != null) {
             Decoder in = new Decoder(written);
             life = in.number();
             run = in.number();
@@ -78,7 +79,8 @@ public final class Meta {
                 .flag(isOffline)
                 .toBytes();
         if (!Arrays.equals(now, written)) {
-            batch.put(Space.META.key(), written = now);
+            written = now;
+            batch.put(Space.META.key(), now);
         }
     }
 }
