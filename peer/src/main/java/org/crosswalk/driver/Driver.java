@@ -148,6 +148,12 @@ final class Driver implements Receiver {
     }
 
     @Override
+    public void heardBusy(String neighbour, long connection) {
+        // It only has to be known before a time-out is judged, and that takes a turn anyway.
+        add(() -> engine.heardBusy(neighbour, connection), 60_000);
+    }
+
+    @Override
     public void disconnected(String neighbour, long connection) {
         add(() -> engine.disconnected(neighbour, connection), 0);
     }

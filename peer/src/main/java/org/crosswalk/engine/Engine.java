@@ -33,6 +33,9 @@ public interface Engine {
     /** Frames of one connection arrive in order. Returns false for a malformed one; the driver then hangs up. */
     boolean receive(String neighbour, long connection, byte[] frame);
 
+    /** The neighbour is at work on a long turn: it is silent, but not absent. */
+    default void heardBusy(String neighbour, long connection) {}
+
     /** Tells it how many revocations the network has had, and the number of each peer's key. */
     void noteKeys(long revocations, ToLongFunction<String> keyOf);
 

@@ -129,7 +129,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             proceed();
         } else if (kind == PING && !adopted && hasSentRoster) {
             ticksInState = 0;
-        } else if (kind != PING || !adopted) {
+        } else if (kind == PING && adopted && neighbour != null) {
+            if (message.isReadable() && message.readByte() == Wire.BUSY) {
+                links.heardBusy(neighbour, this);
+            }
+        } else {
             throw new ProtocolException("it sent a message of kind " + kind + " out of turn");
         }
     }
@@ -211,25 +215,25 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** A tick that came late shows that this machine is busy, which is no fault of the other end. */
-    void tick(boolean onTime) {
+    void tick(boolean onTime, boolean isBusy) {
         ticksInState++;
         if (!adopted) {
             if (ticksSinceRead++ == 0 && neighbour != null && theirRoster > Roster.numberOf(keyring.roster())) {
                 // Its roster is coming, which takes long on a slow line. Neither end gives up while that goes on.
                 ticksInState = 0;
-                ping();
+                ping(false);
             } else if (ticksInState > HANDSHAKE_TICKS) {
                 close("its handshake timed out");
             }
         } else if (onTime && ++ticksSinceRead >= SILENT_AFTER_TICKS) {
             close("it has gone silent");
         } else if (++ticksSinceWrite >= PING_AFTER_TICKS) {
-            ping();
+            ping(isBusy);
         }
     }
 
-    private void ping() {
-        write(PING, Unpooled.EMPTY_BUFFER);
+    private void ping(boolean isBusy) {
+        write(PING, isBusy ? Unpooled.wrappedBuffer(new byte[] {Wire.BUSY}) : Unpooled.EMPTY_BUFFER);
         flush();
     }
 

@@ -155,7 +155,8 @@ public final class Links {
         boolean onTime = NANOSECONDS.toMillis(nowNs - tickedAtNs) < TICK_MS * 3 / 2;
         tickedAtNs = nowNs;
         tick++;
-        List.copyOf(connections).forEach(connection -> connection.tick(onTime));
+        boolean isBusy = loop().isAtLongWork();
+        List.copyOf(connections).forEach(connection -> connection.tick(onTime, isBusy));
         if (tick - openedAt >= ROSTER_PATIENCE_TICKS) {
             List.copyOf(awaited).forEach(neighbour -> stopAwaiting(awaited, neighbour));
         }
@@ -261,6 +262,12 @@ public final class Links {
     void received(Neighbour neighbour, Connection connection, byte[] frame) {
         if (receiver != null) {
             receiver.received(neighbour.name, connection.number, frame);
+        }
+    }
+
+    void heardBusy(Neighbour neighbour, Connection connection) {
+        if (receiver != null) {
+            receiver.heardBusy(neighbour.name, connection.number);
         }
     }
 

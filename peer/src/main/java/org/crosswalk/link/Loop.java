@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Loop extends SingleThreadIoEventLoop {
     private static final long LONG_WORK_NS = MILLISECONDS.toNanos(100);
     private static final long LOOK_EVERY_NS = MILLISECONDS.toNanos(250);
+    private static final long HANGS_AFTER_NS = MILLISECONDS.toNanos(2_000);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** A client's connection is accepted by one poll and read by the next, and a large body takes several. */
     private static final int MAX_POLLS_AFTER_REST = 8;
@@ -29,6 +33,10 @@ public final class Loop extends SingleThreadIoEventLoop {
     private volatile boolean isAway;
     private volatile long awaySinceNs;
     private volatile boolean isStoodIn;
+
+    private volatile @Nullable Thread worker;
+    private long workerCpuNs;
+    private long workerRanAtNs;
 
     private volatile @Nullable Thread resting;
     private boolean mustRest;
@@ -70,6 +78,21 @@ public final class Loop extends SingleThreadIoEventLoop {
         }
     }
 
+    /** Whether the loop's own thread is away at work, and gets on with it. One that hangs, as on a dead disk, does not. Ask on the loop. */
+    boolean isAtLongWork() {
+        Thread away = worker;
+        if (!isStoodIn || away == null) {
+            return false;
+        }
+        long nowNs = System.nanoTime();
+        long cpuNs = THREADS.getThreadCpuTime(away.threadId());
+        if (cpuNs != workerCpuNs) {
+            workerCpuNs = cpuNs;
+            workerRanAtNs = nowNs;
+        }
+        return nowNs - workerRanAtNs < HANGS_AFTER_NS;
+    }
+
     @Override
     public boolean inEventLoop(Thread thread) {
         return isStoodIn ? standIn.equals(thread) : super.inEventLoop(thread);
@@ -77,6 +100,7 @@ public final class Loop extends SingleThreadIoEventLoop {
 
     @Override
     protected void run() {
+        worker = Thread.currentThread();
         standIn.start();
         super.run();
     }

@@ -7,5 +7,8 @@ public interface Receiver {
 
     void received(String neighbour, long connection, byte[] frame);
 
+    /** The neighbour's engine is at work on a long turn, and cannot say so itself. It comes about once a second. */
+    default void heardBusy(String neighbour, long connection) {}
+
     void disconnected(String neighbour, long connection);
 }

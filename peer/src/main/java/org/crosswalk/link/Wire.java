@@ -17,7 +17,12 @@ public final class Wire {
     /** The version in four bytes, and the number of the sender's roster in eight. It also confirms a roster. */
     static final byte HELLO = 1;
 
+    /** Its body is empty, or {@link #BUSY}. */
     static final byte PING = 2;
+
+    /** The sender's engine is at work on a long turn. */
+    static final byte BUSY = 1;
+
     static final byte FRAME = 3;
     static final byte KEEP = 4;
     static final byte ROSTER = 5;

@@ -114,6 +114,9 @@ public final class Link {
     long sent;
     long toldTaken;
     long progressMs;
+    long heardReceived;
+    long forgivenUntilMs;
+    boolean isHeardBusy;
     long sentMs;
     int windowWeight;
     /** By how much the window is wider while work is being paced. */
@@ -199,6 +202,7 @@ public final class Link {
 
     void forgetConnection() {
         isGreeted = false;
+        forgivenUntilMs = 0;
         inbox.clear();
         follows.values().forEach(Pages.Follower::leave);
         follows.clear();

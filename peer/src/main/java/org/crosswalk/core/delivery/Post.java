@@ -26,8 +26,9 @@ public final class Post {
         void resend(Link link);
     }
 
-    private static final long DOWN_MS = Long.getLong("crosswalk.downMs", 1_000);
-    private static final long SILENT_MS = Long.getLong("crosswalk.silentMs", 4_000);
+    private static final long DOWN_MS = 1_000;
+    private static final long SILENT_MS = 4_000;
+    private static final long FORGIVEN_MS = 10_000;
     private static final long HEARTBEAT_MS = 1_000;
     private static final long LATE_MS = 1_000;
     private static final long HIDES_EVERY_MS = 2_000;
@@ -124,15 +125,30 @@ public final class Post {
         } else if (link.isGreeted && in.number() == link.life && in.number() == meta.life) {
             link.heardRun = in.number();
             link.heardSerial = in.number();
-            heard(link, in.number());
+            heard(link, in.number(), in.number());
             while (in.hasMore()) {
                 readSection(link, in);
             }
         }
     }
 
-    private void heard(Link link, long taken) {
-        link.progressMs = link.untaken.isEmpty() || link.untaken.peek().seq <= taken ? nowMs : link.progressMs;
+    /** It counts as of the next turn. */
+    public void heardBusy(String neighbour, long connection) {
+        Link link = byPeer[plan.peer(neighbour)];
+        link.isHeardBusy |= link.connection == connection;
+    }
+
+    /** A link that was only silent for a while is waited for again at once, or its backlog would grow as long as the load lasts. */
+    private void noteProgress(Link link) {
+        link.progressMs = nowMs;
+        link.isBehind &= nowMs >= link.forgivenUntilMs || link.isRecovering;
+    }
+
+    private void heard(Link link, long taken, long received) {
+        if (received >= link.sent || received > link.heardReceived) {
+            noteProgress(link);
+        }
+        link.heardReceived = received;
         while (!link.untaken.isEmpty() && link.untaken.peek().seq <= taken) {
             link.untakenBytes -= link.untaken.remove().bytes;
         }
@@ -214,7 +230,7 @@ public final class Post {
         taken = knowsMe && isSame ? taken : 0;
         link.notePacedTaken(taken);
         if (!link.isGreeted) {
-            link.sent = taken;
+            link.sent = link.heardReceived = taken;
             link.untaken.clear();
             link.untakenBytes = 0;
             link.isGreeted = true;
@@ -302,7 +318,12 @@ public final class Post {
         wakeAtMs = Long.MAX_VALUE;
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get(i);
+            if (link.isHeardBusy && link.isGreeted) {
+                noteProgress(link);
+            }
+            link.isHeardBusy = false;
             if (!link.isBehind && nowMs >= deadline(link)) {
+                link.forgivenUntilMs = link.isGreeted ? nowMs + FORGIVEN_MS : 0;
                 outboxes.fallBehind(link);
                 activity++;
             } else if (nowMs >= deadline(link)) {
@@ -443,7 +464,11 @@ public final class Post {
                     .number(link.life)
                     .number(meta.run)
                     .number(meta.serial)
-                    .number(link.taken);
+                    .number(link.taken)
+                    .number(
+                            link.inbox.isEmpty()
+                                    ? link.taken
+                                    : link.inbox.getLast().seq());
             link.words.forEach(word -> out.octet(Link.WORD).number(word));
             link.words.clear();
             frames.add(new Ready.Frame(

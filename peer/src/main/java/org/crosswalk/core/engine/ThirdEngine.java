@@ -120,6 +120,11 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
+    public void heardBusy(String neighbour, long connection) {
+        core.post.heardBusy(neighbour, connection);
+    }
+
+    @Override
     public void noteKeys(long revocations, ToLongFunction<String> keyOf) {}
 
     @Override
