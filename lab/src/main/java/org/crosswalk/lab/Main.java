@@ -1,15 +1,15 @@
 package org.crosswalk.lab;
 
+import org.crosswalk.lab.chase.ChaseCommand;
+import org.crosswalk.lab.costs.FlatCommand;
+import org.crosswalk.lab.editions.ChangeCases;
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
+import org.crosswalk.lab.serial.SerialCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
-import org.crosswalk.lab.third.ChangeCases;
-import org.crosswalk.lab.third.ChaseCommand;
-import org.crosswalk.lab.third.FlatCommand;
-import org.crosswalk.lab.third.SerialCommand;
 import org.crosswalk.lab.week.CountCommand;
 import org.crosswalk.lab.week.WeekCommand;
 import picocli.CommandLine;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class LoopCounting implements ClassFileTransformer {
     /** Rules and values are left out, since the reference model runs them too. */
     private static final Pattern ENGINE = Pattern.compile(
-            "org[./]crosswalk[./](engine|exchange|admission|completion|recovery|log|request|store)[./].*");
+            "org[./]crosswalk[./](core|engine|exchange|admission|completion|recovery|log|request|store)[./].*");
 
     private static final ClassDesc COUNTER = ClassDesc.of(WorkLimit.class.getName());
 

@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.cores.CoreKind;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
 import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.lab.sim.Copies;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.simulation.check.Attempt;
+import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
 import org.crosswalk.network.Network;
@@ -29,11 +27,13 @@ final class Saboteur {
     private final Cluster cluster;
     private final List<Attempt> attempts;
     private final Map<String, List<MemoryStore>> backups = new HashMap<>();
+    private final Insides insides;
     private final Editions editions;
     private long lastEndMs;
     private final Set<String> lostTheirDisks = new HashSet<>();
 
-    Saboteur(Network network, Cluster cluster, List<Attempt> attempts) {
+    Saboteur(Network network, Cluster cluster, List<Attempt> attempts, Insides insides) {
+        this.insides = insides;
         this.network = network;
         this.cluster = cluster;
         this.attempts = attempts;
@@ -131,15 +131,13 @@ final class Saboteur {
         }
         lostTheirDisks.add(fault.peer());
         Host host = cluster.host(fault.peer());
-        List<Stamp> onOneDisk = host.second().log(0, Integer.MAX_VALUE).reversed().stream()
+        List<String> onOneDisk = insides.log(host).reversed().stream()
                 .limit(host.engine().status().onOneDisk())
-                .map(Transaction::stamp)
+                .map(Insides.Logged::id)
                 .toList();
         attempts.stream()
-                .filter(attempt -> attempt.transaction()
-                        .map(id -> Stamp.named(id, network))
-                        .filter(onOneDisk::contains)
-                        .isPresent())
+                .filter(attempt ->
+                        attempt.transaction().filter(onOneDisk::contains).isPresent())
                 .forEach(Attempt::loseItsDisk);
         during(fault, () -> host.restore(disk), host::start);
     }
@@ -157,13 +155,13 @@ final class Saboteur {
                 struck.put(host, disk);
             }
         }
-        Set<Stamp> before = new HashSet<>();
-        Set<Stamp> after = new HashSet<>();
+        Set<Object> before = new HashSet<>();
+        Set<Object> after = new HashSet<>();
         for (Host host : cluster.hosts()) {
             // A later power cut must not take what is counted on here.
             host.disk().sync();
-            before.addAll(Copies.on(host.disk(), host.name()));
-            after.addAll(Copies.on(struck.getOrDefault(host, host.disk()), host.name()));
+            before.addAll(insides.copiesOn(host.disk(), host.name()));
+            after.addAll(insides.copiesOn(struck.getOrDefault(host, host.disk()), host.name()));
         }
         if (after.containsAll(before)) {
             struck.forEach((host, disk) -> {

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Checker;
+import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.check.Scene;
+import org.crosswalk.lab.simulation.check.ThirdCore;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Aim;
 import org.crosswalk.lab.simulation.script.AimedEdits;
@@ -19,6 +21,7 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
+import org.crosswalk.lab.simulation.second.SecondCore;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Status;
 
@@ -33,16 +36,19 @@ final class Trial {
     private final Clients clients;
     private final Saboteur saboteur;
     private final List<Action> played = new ArrayList<>();
-    private final Map<String, Long> tally = new TreeMap<>();
 
     private Trial(Case plan, Network network) {
         this.plan = plan;
         cluster =
                 new Cluster(network, plan.seed(), Timing.drawn(new SplittableRandom(~plan.seed())), new Jury(checkers));
         scene = new Scene(network, cluster);
-        checkers.addAll(Checker.all(scene));
+        Insides insides = switch (CoreKind.chosen()) {
+            case SECOND -> new SecondCore(scene);
+            case THIRD -> new ThirdCore(scene);
+        };
+        checkers.addAll(Checker.all(scene, insides));
         clients = new Clients(network, cluster, scene.attempts(), checkers);
-        saboteur = new Saboteur(network, cluster, scene.attempts());
+        saboteur = new Saboteur(network, cluster, scene.attempts(), insides);
     }
 
     static Verdict play(long seed, Menu menu) {
@@ -76,9 +82,8 @@ final class Trial {
                 .filter(attempt -> attempt.transaction().isPresent())
                 .count();
         count("transactions committed", committed);
-        scene.tally().forEach(this::count);
         count("transactions refused", scene.attempts().size() - committed);
-        return new Verdict(plan.with(played), scene.attempts(), failure, tally);
+        return new Verdict(plan.with(played), scene.attempts(), failure, scene.tally());
     }
 
     private void act(Action action) {
@@ -120,7 +125,7 @@ final class Trial {
             throw new AssertionError("a transaction is still unanswered, long after the last fault");
         }
         long workMs = cluster.runUntilQuiet();
-        checkers.forEach(checker -> checker.settled(workMs));
+        WorkLimit.USUAL.runAside(() -> checkers.forEach(checker -> checker.settled(workMs)));
         saboteur.settled();
 
         List<Status> statuses =
@@ -133,6 +138,6 @@ final class Trial {
     }
 
     private void count(String what, long more) {
-        tally.merge(what, more, Long::sum);
+        scene.count(what, more);
     }
 }

@@ -1,14 +1,12 @@
 package org.crosswalk.lab.simulation;
 
 import com.google.common.base.Throwables;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.crosswalk.lab.reference.TooLargeException;
 import org.crosswalk.lab.simulation.check.Attempt;
+import org.crosswalk.lab.simulation.check.Undecided;
 import org.crosswalk.lab.simulation.check.Violation;
 import org.crosswalk.lab.simulation.script.Case;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +25,8 @@ record Verdict(
         // Within a turn, the cluster wraps what a checker throws.
         return Optional.ofNullable(failure)
                 .map(Throwables::getRootCause)
-                .filter(TooLargeException.class::isInstance)
-                .map(_ -> "are too large for the reference");
+                .filter(Undecided.class::isInstance)
+                .map(Throwable::getMessage);
     }
 
     /** Whether the engines did more work than is allowed, with nothing wrong until then. */
@@ -47,7 +45,7 @@ record Verdict(
         }
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
         return cause.getClass().getSimpleName() + " in "
-                + frames(cause).findFirst().orElse("the JDK");
+                + Violation.frames(failure).findFirst().orElse("the JDK");
     }
 
     String describe() {
@@ -59,17 +57,11 @@ record Verdict(
         if (failure != null && !kind().isEmpty()) {
             text.append('\n').append(kind()).append(": ").append(Objects.toString(failure.getMessage(), ""));
             if (!(failure instanceof Violation)) {
-                frames(Objects.requireNonNullElse(failure.getCause(), failure))
+                Violation.frames(failure)
                         .limit(8)
                         .forEach(frame -> text.append("\n  at ").append(frame));
             }
         }
         return text.toString();
-    }
-
-    private static Stream<String> frames(Throwable thrown) {
-        return Arrays.stream(thrown.getStackTrace())
-                .filter(frame -> frame.getClassName().startsWith("org.crosswalk."))
-                .map(frame -> frame.getFileName() + ":" + frame.getLineNumber());
     }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.crosswalk.lab.simulation.check.Undecided;
 
 /**
  * Ends a case whose engines do too much, also within a turn that would never end. Work is counted in iterations of the
@@ -49,6 +50,20 @@ public record WorkLimit(long iterations) {
     /** How much of it the work of this thread has used so far. */
     long used() {
         return iterations - ((Account) Thread.currentThread().getThreadGroup()).left;
+    }
+
+    /** Within {@link #run}: has the judges' own use of the core counted apart from the case's. At this limit, the case is undecided. */
+    void runAside(Runnable judging) {
+        Account account = (Account) Thread.currentThread().getThreadGroup();
+        long left = account.left;
+        account.left = iterations;
+        try {
+            judging.run();
+        } catch (Exceeded _) {
+            throw new Undecided("are too large for the sequential run");
+        } finally {
+            account.left = left;
+        }
     }
 
     /** Runs the work on a thread of its own, in which {@link Exceeded} is thrown at the limit. */

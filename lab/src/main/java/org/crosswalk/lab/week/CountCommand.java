@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.http.Bodies;
-import org.crosswalk.lab.third.Bench;
+import org.crosswalk.lab.costs.Bench;
+import org.crosswalk.lab.editions.ChangeCosts;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Outcome;
@@ -101,7 +102,7 @@ public final class CountCommand implements Callable<Integer> {
         report("running");
         check(registers);
         if (changes) {
-            new org.crosswalk.lab.third.ChangeCosts(bench, network, org.crosswalk.definition.Sources.of(folder)).run();
+            new ChangeCosts(bench, network, org.crosswalk.definition.Sources.of(folder)).run();
         }
         return differences == 0 ? 0 : 1;
     }

@@ -3,20 +3,18 @@ package org.crosswalk.lab.simulation.check;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Plan;
 
 /**
  * Promise 1: each origin's log has exactly the transactions that it acknowledged. Clients send again until they are
  * answered, so one more in the log would be a repeat, or a refusal that changed something.
  */
-record AcknowledgedEditsAreKept(Scene scene) implements Checker {
+record AcknowledgedEditsAreKept(Scene scene, Insides insides) implements Checker {
     @Override
     public void settled(long workMs) {
-        Set<String> logged = scene.logs().stream()
-                .filter(this::isAskedFor)
-                .map(scene::id)
+        Set<String> logged = scene.cluster().hosts().stream()
+                .flatMap(host -> insides.log(host).stream())
+                .filter(Insides.Logged::isAskedFor)
+                .map(Insides.Logged::id)
                 .collect(Collectors.toCollection(TreeSet::new));
         for (Attempt attempt : scene.attempts()) {
             if (attempt.transaction().isPresent()
@@ -28,19 +26,5 @@ record AcknowledgedEditsAreKept(Scene scene) implements Checker {
         if (!logged.isEmpty()) {
             throw new Violation(this, logged + " were logged, but never acknowledged");
         }
-    }
-
-    /** A peer whose rules recall cells logs by itself what edits have seen, which changes no row here. */
-    private boolean isAskedFor(Transaction transaction) {
-        return transaction.writes().isEmpty()
-                || !transaction.writes().stream().allMatch(Transaction.Write::isRecollection)
-                || !hasRecallingRules(transaction.stamp().origin());
-    }
-
-    private boolean hasRecallingRules(int peer) {
-        Catalogue catalogue = new Catalogue(scene.network());
-        return Plan.of(catalogue, catalogue.peer(peer)).rules().stream()
-                .flatMap(rule -> rule.cells().stream())
-                .anyMatch(cell -> !cell.recalled().isEmpty());
     }
 }

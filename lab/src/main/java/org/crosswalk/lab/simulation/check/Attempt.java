@@ -49,7 +49,7 @@ public final class Attempt {
         mayBeLost = true;
     }
 
-    boolean mayBeLost() {
+    public boolean mayBeLost() {
         return mayBeLost;
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.protocol.Step;
@@ -30,7 +31,7 @@ record DeletesStayDone(Scene scene) implements Checker {
                     throw new Violation(
                             this,
                             "step %d at %s shows %s on %s, where the last ticket of %s is from %s"
-                                    .formatted(step.number(), peer, Difference.text(dial), side, origin, last));
+                                    .formatted(step.number(), peer, Contrast.row(dial), side, origin, last));
                 }
             }
         }

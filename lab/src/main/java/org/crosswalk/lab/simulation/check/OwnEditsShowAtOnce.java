@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.protocol.Hold;
@@ -113,7 +114,7 @@ final class OwnEditsShowAtOnce implements Checker {
                 && shown.stream().allMatch(tables -> edits.missingFrom(tables).isPresent())) {
             Tables last = shown.getLast();
             Change missing = edits.missingFrom(last).orElseThrow();
-            String row = Difference.text(last.rows(missing.table()).get(missing.key()));
+            String row = Contrast.row(last.rows(missing.table()).get(missing.key()));
             List<String> held = Scene.holds(scene.cluster().host(attempt.peer()).engine()).stream()
                     .map(hold -> hold.transaction() + " as " + hold.reason())
                     .toList();

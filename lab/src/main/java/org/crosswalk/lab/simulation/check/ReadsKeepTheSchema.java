@@ -6,7 +6,7 @@ import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.protocol.Step;
 
 /** Promise 3: after every step, a peer's tables keep all of its constraints. */
-final class ReadsKeepTheSchema implements Checker {
+public final class ReadsKeepTheSchema implements Checker {
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         startedOver(peer, tables);

@@ -1,39 +1,30 @@
 package org.crosswalk.lab.simulation.check;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.crosswalk.engine.Engine;
-import org.crosswalk.exchange.Stamp;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.lab.reference.Absence;
-import org.crosswalk.lab.reference.Meaning;
-import org.crosswalk.lab.reference.Reference;
 import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Hold;
 
-/** What checkers may look at: the network, the transactions that were sent, and what the reference makes of logs. */
+/** What checkers may look at: the network, its peers, and the transactions that were sent. */
 public final class Scene {
     /** More than any case has. */
     private static final int ALL = 10_000;
 
-    private static final long MOST_TRIES = 50_000_000;
-
     private final Network network;
     private final Cluster cluster;
-    private final Reference reference;
     private final List<Attempt> attempts = new ArrayList<>();
-    private final Map<String, Long> tally = new HashMap<>();
+    private final Map<String, Long> tally = new TreeMap<>();
 
     public Scene(Network network, Cluster cluster) {
         this.network = network;
         this.cluster = cluster;
-        reference = new Reference(network, cluster.networkKey(), MOST_TRIES);
     }
 
     /** In the order of their sending. */
@@ -49,43 +40,22 @@ public final class Scene {
         return network;
     }
 
-    /** What the checkers got to judge. */
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    /** The peers that are not retired. */
+    public List<Host> hosts() {
+        return cluster.hosts().stream().filter(host -> !host.isRetired()).toList();
+    }
+
+    /** What the run got to test, for telling a strong run from an idle one. */
     public Map<String, Long> tally() {
         return tally;
     }
 
-    void count(String what) {
-        tally.merge(what, 1L, Long::sum);
-    }
-
-    Cluster cluster() {
-        return cluster;
-    }
-
-    List<Transaction> log(String peer) {
-        return cluster.host(peer).second().log(0, ALL);
-    }
-
-    List<Transaction> logs() {
-        return network.peers().keySet().stream()
-                .flatMap(peer -> log(peer).stream())
-                .toList();
-    }
-
-    String id(Transaction transaction) {
-        return reference.id(transaction.stamp());
-    }
-
-    String id(Stamp transaction) {
-        return reference.id(transaction);
-    }
-
-    Meaning meaning(Collection<Transaction> transactions, String peer) {
-        return reference.at(peer, transactions);
-    }
-
-    Meaning meaning(Collection<Transaction> transactions, String peer, Absence absence) {
-        return reference.at(peer, transactions, absence);
+    public void count(String what, long more) {
+        tally.merge(what, more, Long::sum);
     }
 
     /** Whether the marks that an origin makes on one side are copied to a peer, by peers that all trust it. */

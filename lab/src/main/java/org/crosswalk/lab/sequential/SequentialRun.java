@@ -1,0 +1,196 @@
+package org.crosswalk.lab.sequential;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Given;
+import org.crosswalk.core.meaning.KeyedEdit;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Said;
+import org.crosswalk.core.meaning.Speaker;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.network.Network;
+import org.crosswalk.value.Tau;
+
+/**
+ * Runs a log one transaction at a time, in synchronous rounds, and steps every speaker of a changed peer by brute force. It has no timelines of
+ * events, readers, messages or store.
+ */
+public final class SequentialRun {
+    private record Voice(int peer, Item item, boolean isLocal) {}
+
+    /** One sender's statement about an item. */
+    private record Source(int sender, int peer, Item item, Object name) {}
+
+    private record Match(Voice voice, int head, Claim claim) {}
+
+    /** By the number of the peer. */
+    private final SortedMap<Integer, Receiver> peers = new TreeMap<>();
+    /** By retired peer. One whose rows are dropped has never said anything. */
+    private final Map<String, Tau> silentFrom = new HashMap<>();
+
+    private final Map<Voice, Said> said = new HashMap<>();
+    private final Map<Source, Long> sources = new HashMap<>();
+    /** By peer: what the next round will tell it. */
+    private final Map<Integer, List<Input>> inputs = new TreeMap<>();
+    /** By round: the peers at which a speaker is waiting for it. */
+    private final Map<Integer, Set<Integer>> alarms = new HashMap<>();
+
+    private final Set<Tau> withEdits = new HashSet<>();
+    private int cutTransactions;
+    private int mostRounds;
+
+    public SequentialRun(Log log) {
+        NavigableSet<Tau> editions = new TreeSet<>();
+        Map<String, Network> lastOf = new HashMap<>();
+        for (Network each : log.editions()) {
+            if (each.edition() != null) {
+                editions.add(each.edition().stamp());
+                Tau end = each.edition().keepsRows() ? each.edition().stamp() : Tau.NONE;
+                Sets.difference(lastOf.keySet(), each.peers().keySet())
+                        .forEach(retired -> silentFrom.putIfAbsent(retired, end));
+            }
+            each.peers().keySet().forEach(name -> lastOf.put(name, each));
+        }
+        lastOf.forEach((name, network) -> {
+            Plan plan = log.plan(network, name);
+            peers.put(plan.self, new Receiver(plan));
+        });
+        for (Tau stamp : new TreeSet<>(Sets.union(editions, log.entries().keySet()))) {
+            if (editions.contains(stamp)) {
+                run(stamp, new TreeSet<>(peers.keySet()));
+            } else {
+                enter(stamp, requireNonNull(log.entries().get(stamp)));
+            }
+        }
+    }
+
+    public Receiver at(String peer) {
+        return peers.values().stream()
+                .filter(receiver -> name(receiver.plan()).equals(peer))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public boolean hasEdits(Tau stamp) {
+        return withEdits.contains(stamp);
+    }
+
+    /** How many transactions ended with a speaker that had flipped too often. */
+    public int cutTransactions() {
+        return cutTransactions;
+    }
+
+    public int mostHops() {
+        return mostRounds / Tau.ROUNDS_OF_A_HOP;
+    }
+
+    private void enter(Tau stamp, byte[] logged) {
+        for (Change own : Change.readLogged(peer(stamp.origin()).plan(), stamp, logged)) {
+            withEdits.add(stamp);
+            tell(
+                    stamp.origin(),
+                    new Input(new Item(own.rel, own.row), stamp, State.OWN, own.kind, own.body, null, false));
+        }
+        run(stamp, new TreeSet<>());
+    }
+
+    /** @param changed the peers whose speakers are to be stepped until the hop ends */
+    private void run(Tau stamp, Set<Integer> changed) {
+        said.replaceAll((_, last) -> last.settled());
+        Map<Voice, Said> settled = new HashMap<>(said);
+        for (int round = 0; !inputs.isEmpty() || !changed.isEmpty() || !alarms.isEmpty(); round++) {
+            mostRounds = Math.max(mostRounds, round);
+            boolean endsHop = (round + 1) % Tau.ROUNDS_OF_A_HOP == 0;
+            if (alarms.remove(round) instanceof Set<Integer> woken) {
+                changed.addAll(woken);
+            } else if (inputs.isEmpty() && !endsHop) {
+                continue;
+            }
+            changed.addAll(inputs.keySet());
+            inputs.forEach((peer, told) -> peer(peer).take(told));
+            inputs.clear();
+            for (int peer : changed) {
+                speak(peer(peer), stamp.inRound(round), settled);
+            }
+            if (endsHop) {
+                changed.clear();
+            }
+        }
+        cutTransactions += said.values().stream().anyMatch(last -> last.withheld() != 0 && last.flips() > 0) ? 1 : 0;
+    }
+
+    private void speak(Receiver peer, Tau tau, Map<Voice, Said> settled) {
+        if (tau.isAtLeast(silentFrom.getOrDefault(name(peer.plan()), Tau.NEVER))) {
+            return;
+        }
+        Snapshot now = peer.now();
+        for (Item item : now.items().keySet()) {
+            Rel rel = item.rel();
+            if (rel.speaksHere) {
+                step(new Voice(peer.plan().self, item, true), now, tau, settled);
+            }
+            if (rel.speaksAbroad && (tau.endOfHop().equals(tau) || rel.at(tau).isEager)) {
+                step(new Voice(peer.plan().self, item, false), now, tau, settled);
+            }
+        }
+    }
+
+    private void step(Voice voice, Snapshot now, Tau tau, Map<Voice, Said> settled) {
+        Speaker speaker =
+                new Speaker(peer(voice.peer).plan(), now, voice.item.rel(), voice.item.key(), voice.isLocal, tau.txn());
+        Said last = said.getOrDefault(voice, Said.NOTHING);
+        Said next = speaker.step(settled.getOrDefault(voice, Said.NOTHING), last, tau.round());
+        said.put(voice, next);
+        if (speaker.alarm != 0) {
+            alarms.computeIfAbsent(speaker.alarm, _ -> new TreeSet<>()).add(voice.peer);
+        }
+        last.changeTo(next, speaker.dead, (given, kind, body) -> send(voice, given, tau.next(), kind, body));
+    }
+
+    private void send(Voice voice, Given given, Tau tau, int kind, Claim body) {
+        Plan plan = peer(given.peer()).plan();
+        Item item = new Item(plan.landing(given.head(), given.subject()), plan.open(given.row()));
+        boolean isFromAbroad = given.peer() != voice.peer;
+        if (given.isCounted()) {
+            Claim claim = given.claim();
+            long source = number(new Source(voice.peer, given.peer(), item, claim.withMember(Tau.NONE)));
+            Match match = new Match(voice, given.head(), claim);
+            tell(given.peer(), new Input(item, tau, source, kind, claim, match, isFromAbroad));
+        } else {
+            long source = given.source() == KeyedEdit.SOURCE
+                    ? State.OWN
+                    : number(new Source(voice.peer, given.peer(), item, given.source()));
+            tell(given.peer(), new Input(item, tau, source, kind, body, null, isFromAbroad));
+        }
+    }
+
+    private void tell(int peer, Input input) {
+        inputs.computeIfAbsent(peer, _ -> new ArrayList<>()).add(input);
+    }
+
+    private long number(Source source) {
+        return sources.computeIfAbsent(source, _ -> sources.size() + 1L);
+    }
+
+    private Receiver peer(int number) {
+        return requireNonNull(peers.get(number));
+    }
+
+    private static String name(Plan plan) {
+        return plan.peers.get(plan.self);
+    }
+}
