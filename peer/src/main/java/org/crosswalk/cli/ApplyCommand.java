@@ -7,6 +7,7 @@ import org.crosswalk.credentials.Issuer;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.Applied;
+import org.crosswalk.process.Removals;
 import org.crosswalk.recovery.Change;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +32,10 @@ final class ApplyCommand implements Callable<Integer> {
     @Option(names = "--all", description = "Name everything, however long the lists.")
     private boolean all;
 
-    @Option(names = "--drop-rows", description = "Agree that a retired peer's rows go from every peer.")
+    @Option(
+            names = "--drop-rows",
+            description =
+                    "Agree that what has come from a peer or by a mapping that goes, or gives less, is taken back.")
     private boolean dropsRows;
 
     @Option(
@@ -66,7 +70,7 @@ final class ApplyCommand implements Callable<Integer> {
             return 0;
         }
         if (!dropsRows) {
-            Applied.requireNoneRetired(change);
+            Removals.requireNone(change);
         }
         if (!renamesIds) {
             Applied.requireNoneRenamed(change);

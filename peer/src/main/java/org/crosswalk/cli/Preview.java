@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.util.Collection;
+import org.crosswalk.process.Removals;
 import org.crosswalk.recovery.Change;
 
 /** Says what a change of definition would do. */
@@ -21,6 +22,7 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         print(
                 "These lose every row that was entered at them, at all peers",
                 change.peers().removed());
+        print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
         print("These invented ids get other placeholders, which orphans their fills and edits", change.renamedIds());
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Applied(Path folder) {
     /**
+     * What a peer has last said of the definition that it runs.
+     *
      * @param problem why the peer has not taken up the definition with this digest; empty if it has
      * @param folder the one that it runs from, since several may share their secrets
      */
@@ -260,14 +262,6 @@ public record Applied(Path folder) {
                                     + " and the variable, and on how many variables come before it."
                                     + " To go ahead all the same, run 'crosswalk apply --rename-ids'")
                             .formatted(String.join(", ", renamed)));
-        }
-    }
-
-    public static void requireNoneRetired(Change change) {
-        if (!change.peers().removed().isEmpty()) {
-            throw new IllegalArgumentException(
-                    "nothing was changed; to retire %s and drop the rows entered there, run 'crosswalk apply --drop-rows'"
-                            .formatted(String.join(", ", change.peers().removed())));
         }
     }
 

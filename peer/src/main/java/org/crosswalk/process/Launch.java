@@ -75,7 +75,7 @@ public record Launch(Sources sources, Network network, String warning, boolean i
             }
             isAdding = isAdding(applied, change, wanted.apply(change.after()));
             applied.requireSafe(change);
-            Applied.requireNoneRetired(change);
+            Removals.requireNone(change);
             Applied.requireNoneRenamed(change);
             return isAdding
                     ? of(edited)

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
@@ -129,7 +130,7 @@ class ChangesTest {
                 "north_students_south",
                 "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: upper(n), year: s)");
         replace("peers/south/schema.sql", "NOT NULL);", "NOT NULL, year INTEGER);");
-        assertThat(run(0, "apply", net))
+        assertThat(run(0, "apply", net, "--drop-rows"))
                 .contains("Changes tables: south.student", "Changes mappings: north_students_south")
                 .contains("Running the new definition: south", "will take it up when started: north");
         site.settle();
@@ -166,7 +167,7 @@ class ChangesTest {
         String distrust = "[trust]\ndistrust = [\"north\"]\n";
         Path toml = net.resolve("peers/south/peer.toml");
         Files.writeString(toml, Files.readString(toml) + distrust);
-        assertThat(apply()).contains("Changes the trust of: south");
+        assertThat(apply("--drop-rows")).contains("Changes the trust of: south");
         assertThat(site.students("south")).isZero();
 
         replace("peers/south/peer.toml", distrust, "");
@@ -174,7 +175,7 @@ class ChangesTest {
         assertThat(site.students("south")).isEqualTo(3);
 
         Files.delete(net.resolve("mappings/north_students_south.map"));
-        assertThat(apply()).contains("Removes mappings: north_students_south");
+        assertThat(apply("--drop-rows")).contains("Removes mappings: north_students_south");
         assertThat(site.students("south")).isZero();
     }
 
@@ -240,8 +241,9 @@ class ChangesTest {
         assertThat(site.rows("north", "SELECT count(*) FROM exam")).isEqualTo("[[2]]");
     }
 
-    private String apply() {
-        String said = run(0, "apply", net);
+    private String apply(String... options) {
+        String said = run(
+                0, Stream.concat(Stream.of("apply", net), Stream.of(options)).toArray());
         site.settle();
         return said;
     }

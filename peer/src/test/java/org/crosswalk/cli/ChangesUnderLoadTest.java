@@ -73,7 +73,7 @@ class ChangesUnderLoadTest {
         await("rows are queued", () -> north.students.lastKey() > firstQueued + 100);
         network.mapping(
                 "north_students_south", "north.student(id: s, name: n), s % 2 = 0 -> south.student(id: s, name: n)");
-        run(0, "apply", net);
+        run(0, "apply", net, "--drop-rows");
         site.up();
         awaitNextOf(north, "west");
         assertThat(students("south").subMap(firstQueued, EAST).keySet()).allMatch(id -> id % 2 == 0);

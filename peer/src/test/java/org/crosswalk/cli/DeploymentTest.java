@@ -175,10 +175,10 @@ class DeploymentTest {
             assertThat(south.students("south")).isEqualTo(2);
             String file = "mappings/north_students_south.map";
             Files.copy(office.net().resolve(file), machine.net().resolve(file), REPLACE_EXISTING);
-            run(0, "apply", machine.net());
+            run(0, "apply", machine.net(), "--drop-rows");
             office.settle();
             assertThat(run(0, "status", office.net()).contains("older definition at north"))
-                    .isEqualTo(machine == south);
+                    .isEqualTo(machine.equals(south));
         }
         assertThat(south.students("south")).isEqualTo(1);
     }

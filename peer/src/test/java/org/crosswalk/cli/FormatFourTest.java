@@ -76,7 +76,7 @@ class FormatFourTest {
         assertThat(site.rows("south", fromTheLaptop)).isEqualTo("[[70]]");
 
         replace("mappings/campuses.map", "grade: g)\n  -> south", "grade: g), g >= 0\n  -> south");
-        run(0, "apply", site.net());
+        run(0, "apply", site.net(), "--drop-rows");
         site.settle();
         assertThat(site.rows("south", fromTheLaptop)).isEqualTo("[[70]]");
     }
@@ -87,7 +87,7 @@ class FormatFourTest {
                 .laptop("office")
                 .mapping("to_office", "north.student(id: s, name: n) -> office.student(id: s, name: n)");
         replace("mappings/laptop.map", "= 'LAW'", "= 'LAW', s <> 3");
-        run(0, "apply", site.net());
+        run(0, "apply", site.net(), "--drop-rows");
         site.up();
         run(0, "online", site.net(), "laptop");
         await(

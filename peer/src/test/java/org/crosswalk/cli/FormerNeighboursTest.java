@@ -37,7 +37,7 @@ class FormerNeighboursTest {
         site.kill("ada");
         Files.delete(site.net().resolve("mappings/ada_students_north.map"));
         network.students("ada", "south");
-        run(0, "apply", site.net());
+        run(0, "apply", site.net(), "--drop-rows");
         site.kill("north");
     }
 

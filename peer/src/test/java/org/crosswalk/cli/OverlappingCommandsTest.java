@@ -105,7 +105,7 @@ class OverlappingCommandsTest {
 
         disk.keepFull();
         network.mapping("north_students_south", NARROWER);
-        assertThat(run(1, "apply", site.net())).contains("it goes on trying");
+        assertThat(run(1, "apply", site.net(), "--drop-rows")).contains("it goes on trying");
         disk.makeRoom();
 
         await("south has followed", () -> site.students("south") == 1999);

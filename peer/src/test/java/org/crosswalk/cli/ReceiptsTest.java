@@ -131,7 +131,7 @@ class ReceiptsTest extends WithRegistry {
             String kept = registry.commit("north", "INSERT INTO exam VALUES (2, 4), (7, 4)");
             Path mappings = registry.folder.resolve("mappings/all.map");
             Files.writeString(mappings, Files.readString(mappings).replace("i > 0", "i > 5"));
-            registry.ok("apply");
+            registry.ok("apply", "--drop-rows");
             site.settle();
             assertThat(state("south", taken)).isEqualTo("unaffected");
             assertThat(registry.ok("arrived", taken)).contains("shown at 1 of 4");

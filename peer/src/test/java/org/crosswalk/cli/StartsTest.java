@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Which definition, which peers and which data a start takes, on real processes. North feeds south. */
 @Timeout(300)
 class StartsTest {
-    private static final String DRAFT = "north.student(id: s, name: n), s > 2 -> south.student(id: s, name: n)";
+    private static final String DRAFT = "north.student(id: s, name: n) -> south.student(id: s, name: upper(n))";
 
     @TempDir
     Path folder;
@@ -58,7 +58,24 @@ class StartsTest {
 
         run(0, "apply", site.net());
         site.settle();
-        assertThat(site.students("south")).isEqualTo(1);
+        assertThat(site.students("south")).isEqualTo(3);
+        assertThat(site.rows("south", "SELECT name FROM student WHERE id = 1")).contains("STUDENT 1");
+    }
+
+    @Test
+    void aRemovedMappingTakesItsRowsOnlyWithConsent() throws Exception {
+        Files.delete(site.net().resolve("mappings/north_students_south.map"));
+        assertThat(run(0, "apply", site.net(), "--preview")).contains("need --drop-rows");
+        assertThat(run(1, "apply", site.net(), "--rename-ids"))
+                .contains("nothing was changed", "mapping north_students_south is removed", "--drop-rows");
+        network.campus("west");
+        assertThat(run(1, "up", site.net(), "--data", site.data())).contains("--drop-rows");
+        site.settle();
+        assertThat(site.students("south")).isEqualTo(3);
+
+        run(0, "apply", site.net(), "--drop-rows");
+        site.settle();
+        assertThat(site.students("south")).isZero();
     }
 
     @Test
@@ -196,7 +213,7 @@ class StartsTest {
         run(0, "bundle", site.net(), "ada", folder.resolve("spare"));
         assertThat(folder.resolve("spare/mappings/north_students_south.map"))
                 .content()
-                .doesNotContain("s > 2");
+                .doesNotContain("upper");
     }
 
     @Test
@@ -209,7 +226,7 @@ class StartsTest {
         site.up();
         run(0, "apply", site.net());
         site.settle();
-        assertThat(site.students("south")).isEqualTo(1);
+        assertThat(site.rows("south", "SELECT name FROM student WHERE id = 1")).contains("STUDENT 1");
     }
 
     @Test
