@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.crosswalk.client.PeerClient;
-import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.rocks.Backups;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +32,7 @@ final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PeerClient client = peer.client();
-        PrivateFiles.write(file, draft -> {
+        OutputFile.write(file, draft -> {
             try (InputStream in = client.backup();
                     OutputStream out = Files.newOutputStream(draft)) {
                 in.transferTo(out);

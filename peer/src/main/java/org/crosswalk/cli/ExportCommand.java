@@ -8,13 +8,11 @@ import java.io.PrintWriter;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.client.RemoteTables;
-import org.crosswalk.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +41,7 @@ final class ExportCommand implements Callable<Integer> {
         if (file == null) {
             writeTo(out);
         } else {
-            long rows = toFile(file.toAbsolutePath());
+            long rows = toFile(file);
             out.println("Exported " + rows + (rows == 1 ? " row to " : " rows to ") + file + ".");
         }
         return 0;
@@ -61,18 +59,9 @@ final class ExportCommand implements Callable<Integer> {
         return export.rows();
     }
 
-    /** The file appears only when it is whole, so a failure leaves an older one as it was. */
     private long toFile(Path file) throws IOException {
-        Path folder = file.getParent();
-        if (folder == null || !Files.isDirectory(folder)) {
-            throw new IOException("there is no folder " + folder);
-        }
-        if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            throw new IOException(file + " is not a plain file; leave FILE out to write to standard output");
-        }
         AtomicLong rows = new AtomicLong();
-        PrivateFiles.write(file, draft -> {
-            draft.toFile().deleteOnExit();
+        OutputFile.write(file, draft -> {
             try (Writer out = Files.newBufferedWriter(draft)) {
                 // Without a byte order mark, Excel does not read UTF-8.
                 out.write('\uFEFF');

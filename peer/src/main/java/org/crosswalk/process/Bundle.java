@@ -2,6 +2,7 @@ package org.crosswalk.process;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ public final class Bundle {
 
     /** Fails unless a bundle can be made there. */
     public static void requireRoom(Path bundle) throws IOException {
-        if (Files.exists(bundle)) {
+        if (Files.exists(bundle, LinkOption.NOFOLLOW_LINKS)) {
             throw new IOException(bundle + " exists already; name a new folder");
         }
         PrivateFiles.createSharedFolder(

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class Salvage {
         if (!DataFolder.holdsData(data)) {
             throw new IOException(data + " holds no peer's data");
         }
-        if (Files.exists(to)) {
+        if (Files.exists(to, LinkOption.NOFOLLOW_LINKS)) {
             throw new IOException(to + " exists already; name a new folder");
         }
         Network alone = onLoopback(network);
