@@ -7,6 +7,7 @@ import static org.crosswalk.credentials.Keyring.Access.WRITE;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
@@ -123,6 +124,7 @@ public final class Api {
             return;
         }
         clients.add(channel);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.closeFuture().addListener(_ -> clients.remove(channel));
         if (!plain) {
             channel.pipeline().addLast(new SslHandler(keyring.newTlsEngine(false)));

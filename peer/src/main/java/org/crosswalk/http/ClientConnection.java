@@ -2,12 +2,14 @@ package org.crosswalk.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -22,6 +24,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.crosswalk.credentials.Keyring;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final long MAX_DROPPED_BYTES = 4L * Upload.MAX_BYTES;
 
     private static final int LINGER_SECONDS = 30;
+
+    /** A client that takes us for a proxy sends these before the path, as do some proxies. */
+    private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
     private record Admitted(HttpRequest head, QueryStringDecoder uri, Route route) {}
 
@@ -45,7 +51,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean answering;
     private boolean keepAlive;
     private boolean shared;
-    private boolean knowsChunks;
+    private HttpVersion version = HttpVersion.HTTP_1_1;
+    private boolean hasSentAll;
+    private boolean isEndless;
     private boolean lingering;
     private long droppedBytes;
 
@@ -78,6 +86,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             }
         }
         context.channel().config().setAutoRead(parked.isEmpty());
+        closeIfDone(context);
+    }
+
+    /** A client that has closed its sending side still gets its answers. It looks like one that has gone, so it gets no endless one. */
+    private void closeIfDone(ChannelHandlerContext context) {
+        if (hasSentAll && (!answering || lingering || isEndless)) {
+            var _ = context.close();
+        }
     }
 
     private void take(ChannelHandlerContext context, HttpObject part) {
@@ -111,9 +127,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         // A client that waits for leave to send its body may or may not send it once refused.
         boolean waits = HttpUtil.is100ContinueExpected(head);
         keepAlive = HttpUtil.isKeepAlive(head) && !waits;
-        knowsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        version = head.protocolVersion();
         droppedBytes = 0;
-        QueryStringDecoder uri = new QueryStringDecoder(head.uri());
+        QueryStringDecoder uri =
+                new QueryStringDecoder(SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("/"));
         Router router = lobby.router();
         shared = router.isShared(uri.rawPath());
         Route route = router.admit(head, uri.rawPath());
@@ -166,6 +183,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             case Reply.Body body -> {
                 FullHttpResponse response = body.toResponse();
                 HttpUtil.setKeepAlive(response, keepAlive);
+                if (keepAlive && !version.isKeepAliveDefault()) {
+                    response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+                }
                 if (shared) {
                     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
                 }
@@ -182,8 +202,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             case Reply.Stream stream -> {
                 answering = true;
-                var _ = context.writeAndFlush(stream.head(knowsChunks));
+                var _ = context.writeAndFlush(stream.head(!version.equals(HttpVersion.HTTP_1_0)));
                 stream.writer().accept(context.channel());
+                isEndless = stream.contentType().equals(ChangeStream.TYPE);
+                closeIfDone(context);
             }
         }
     }
@@ -196,11 +218,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         var _ = ((DuplexChannel) context.channel()).shutdownOutput();
         Future<?> limit = context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         context.channel().closeFuture().addListener(_ -> limit.cancel(false));
+        closeIfDone(context);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent && !(answering && context.channel().isWritable())) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            hasSentAll = true;
+            closeIfDone(context);
+        } else if (event instanceof IdleStateEvent
+                && !(answering && context.channel().isWritable())) {
             var _ = context.close();
         }
     }

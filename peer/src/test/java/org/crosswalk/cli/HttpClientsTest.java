@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -124,6 +126,58 @@ class HttpClientsTest {
                 {"edits": [{"op": "insert", "table": "quiet", "row": {"id": 1, "amount": %s, "essay": "%s"}}]}""".formatted(amount, essay).getBytes(UTF_8));
         assertThat(registry.rows("north", "SELECT * FROM quiet").equals(List.of("1," + amount + "," + essay)))
                 .isTrue();
+    }
+
+    @Test
+    void aClientThatHasClosedItsSendingSideGetsEveryAnswer() throws Exception {
+        String edit = """
+                {"edits": [{"op": "insert", "table": "busy", "row": {"id": 4711}}]}""";
+        String slow = """
+                {"sql": ["WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT max(i) FROM n"]}""";
+        assertThat(exchange(
+                        true,
+                        raw("POST /v1/transactions HTTP/1.1", edit),
+                        raw("POST /v1/query HTTP/1.1", slow),
+                        raw("GET /v1/export?table=busy HTTP/1.1", "")))
+                .containsSubsequence("\"transaction\"", "[[200000]]", "4711");
+        assertThat(exchange(true, raw("POST /v1/query HTTP/1.1", slow))).contains("[[200000]]");
+        assertThat(exchange(true, raw("GET /v1/changes HTTP/1.1", ""))).contains("200 OK");
+        assertThat(exchange(true, "POST /v1/query HT")).doesNotContain("200 OK");
+    }
+
+    @Test
+    void aWholeAddressIsTakenForItsPath() throws Exception {
+        assertThat(exchange(false, raw("GET HTTP://registry.example:7001/v1/export?table=quiet HTTP/1.0", "")))
+                .contains("200 OK", "id,amount,essay");
+        assertThat(exchange(false, raw("GET https://registry.example HTTP/1.0", "")))
+                .contains("200 OK", "text/html");
+    }
+
+    @Test
+    void anOldClientIsToldThatItsConnectionStaysOpen() throws Exception {
+        String answers = exchange(
+                false,
+                raw("GET /v1/nothing HTTP/1.0\r\nConnection: Keep-Alive", ""),
+                raw("GET /v1/status HTTP/1.0", ""));
+        assertThat(answers).containsSubsequence("404", "connection: keep-alive", "200 OK", "connection: close");
+    }
+
+    private String raw(String line, String body) throws IOException {
+        return "%s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(line, Credentials.of(registry.folder, "north").token(), body.length(), body);
+    }
+
+    /** All that the peer sends until it closes the connection. */
+    private String exchange(boolean closesSendingSide, String... requests) throws IOException {
+        int port = registry.network.peer("north").api().port();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream().write(String.join("", requests).getBytes(UTF_8));
+            if (closesSendingSide) {
+                socket.shutdownOutput();
+            }
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     private String firstEvent(String path, String lastId) throws Exception {
