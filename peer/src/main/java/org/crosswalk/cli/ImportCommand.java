@@ -56,7 +56,11 @@ final class ImportCommand implements Callable<Integer> {
             description = "Rows in one transaction. The default is all of a sheet of up to 10,000, and else 1,000.")
     private @Nullable Integer batchRows;
 
-    @Option(names = "--from-line", paramLabel = "LINE", description = "Go on from this line after a failure.")
+    @Option(
+            names = "--from-line",
+            paramLabel = "LINE",
+            description =
+                    "Leave out the rows above this line: settings under the header, or what an earlier run has committed.")
     private long fromLine;
 
     @Option(names = "--column", paramLabel = "HEADING=COLUMN", description = "The column that a heading stands for.")
@@ -96,11 +100,11 @@ final class ImportCommand implements Callable<Integer> {
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
         RemoteTables remote = peer.tables();
-        Import job = new Import(remote, new Import.Plan(upsert, batchRows, fromLine), progress);
+        Import job = new Import(remote, new Import.Plan(upsert, batchRows), progress);
         Thread onCtrlC = new Thread(() -> err.println(job.stop()));
         Runtime.getRuntime().addShutdownHook(onCtrlC);
         try {
-            CheckedSheet sheet = new CheckedSheet(file, remote.table(table), options, progress);
+            CheckedSheet sheet = new CheckedSheet(file, remote.table(table), options, fromLine, progress);
             if (dryRun) {
                 spec.commandLine().getOut().println("All " + sheet.rows() + " rows fit the table's columns.");
             } else {

@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.network.Table;
 import org.crosswalk.sql.syntax.SqlText;
 import org.crosswalk.value.Value;
@@ -32,6 +34,9 @@ public final class CheckedSheet {
     /** Whether a {@link KeyCheck} could find anything. */
     boolean hasDoubtfulKey;
 
+    /** Rows above it are left out, and need not fit. */
+    final long fromLine;
+
     private final Path file;
     private final SheetOptions options;
     private final RowReader reader;
@@ -39,7 +44,9 @@ public final class CheckedSheet {
     private long rows;
 
     /** Throws a {@link SheetException} with the first lines that do not fit. */
-    public CheckedSheet(Path file, Table table, SheetOptions options, Progress progress) throws IOException {
+    public CheckedSheet(Path file, Table table, SheetOptions options, long fromLine, Progress progress)
+            throws IOException {
+        this.fromLine = fromLine;
         this.file = file;
         this.table = table;
         this.options = options;
@@ -61,12 +68,17 @@ public final class CheckedSheet {
             }
             reader = new RowReader(table, sheet.header, options);
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
-                reader.observe(row);
-                rows++;
+                reader.observe(row, row.line() < fromLine);
+                rows += row.line() < fromLine ? 0 : 1;
             }
             reader.observedAll();
         }
         check(progress);
+        if (reader.hasSpareCommas()) {
+            try (Sheet sheet = new Sheet(file, table, options)) {
+                new StrayCommas(table, sheet.header, reader, sheet.hasSpacedCommas).check(sheet, fromLine);
+            }
+        }
         requireUnchanged();
         if (reader.firstRounding != null) {
             progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
@@ -84,10 +96,27 @@ public final class CheckedSheet {
     void forEach(RowAction action) throws IOException {
         try (Sheet sheet = new Sheet(file, table, options)) {
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
-                action.take(row.line(), reader.read(row));
+                if (row.line() >= fromLine) {
+                    action.take(row.line(), reader.read(row));
+                }
             }
         }
         requireUnchanged();
+    }
+
+    /** The keys of the rows that are left out, as far as those fit. An earlier run may have committed them. */
+    Set<List<Value>> keysLeftOut() throws IOException {
+        Set<List<Value>> keys = new HashSet<>();
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null && row.line() < fromLine; row = sheet.next()) {
+                try {
+                    keys.add(key(reader.read(row)));
+                } catch (SheetException _) {
+                    // It is no row of the table.
+                }
+            }
+        }
+        return keys;
     }
 
     /** Throws unless the rows that have been read so far are those that were checked. */
@@ -113,8 +142,17 @@ public final class CheckedSheet {
         List<String> problems = new ArrayList<>();
         Map<String, Long> lineOfKey = new HashMap<>();
         long checked = 0;
+        long firstWithKey = 0;
+        boolean startsWithoutKey = false;
         try (Sheet sheet = new Sheet(file, table, options)) {
             for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
+                if (row.line() < fromLine) {
+                    continue;
+                }
+                if (firstWithKey == 0 && !reader.lacksKey(row)) {
+                    firstWithKey = row.line();
+                    startsWithoutKey = !problems.isEmpty();
+                }
                 try {
                     Map<Integer, Value> cells = reader.read(row);
                     references.add(row.line(), cells);
@@ -133,7 +171,14 @@ public final class CheckedSheet {
             }
         }
         if (!problems.isEmpty()) {
-            throw new SheetException(String.join("\n", problems) + (problems.size() < MAX_PROBLEMS ? "" : "\n..."));
+            if (problems.size() == MAX_PROBLEMS) {
+                problems.add("...");
+            }
+            if (startsWithoutKey) {
+                problems.add(
+                        "If the rows begin only on line %1$d, say so with --from-line %1$d.".formatted(firstWithKey));
+            }
+            throw new SheetException(String.join("\n", problems));
         }
     }
 }

@@ -74,18 +74,22 @@ record Header(int line, CSVFormat format, List<String> headings, List<Integer> c
         if (header.known() > 1) {
             return false;
         }
-        char[] ahead = new char[LOOK_AHEAD_CHARS];
-        in.mark(ahead.length + 1);
-        int length = IOUtils.read(in, ahead);
-        in.reset();
         List<String> lines = new ArrayList<>();
         Header best = header;
-        for (String text :
-                new String(ahead, 0, length).lines().limit(MAX_TITLE_LINES).toList()) {
+        for (String text : ahead(in).lines().limit(MAX_TITLE_LINES).toList()) {
             lines.add(text);
             best = better(best, lines, table, options);
         }
         return best.beats(header) && best.isEnough(table);
+    }
+
+    /** The next characters, which are left to be read. */
+    static String ahead(BufferedReader in) throws IOException {
+        char[] ahead = new char[LOOK_AHEAD_CHARS];
+        in.mark(ahead.length + 1);
+        int length = IOUtils.read(in, ahead);
+        in.reset();
+        return new String(ahead, 0, length);
     }
 
     /** Between lines that name as many columns, headings that are ignored or unknown decide. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits a sheet's rows in their order, a batch at a time, and can say at any moment which are committed. */
 public final class Import {
-    /** {@code upsert} also changes rows that are there. Rows above {@code fromLine} are left out. Without {@code batchRows}, the sheet's size decides. */
-    public record Plan(boolean upsert, @Nullable Integer batchRows, long fromLine) {}
+    /** {@code upsert} also changes rows that are there. Without {@code batchRows}, the sheet's size decides. */
+    public record Plan(boolean upsert, @Nullable Integer batchRows) {}
 
     /** A sheet of up to this many rows goes in whole or not at all. */
     private static final int WHOLE_ROWS = 10_000;
@@ -67,12 +67,10 @@ public final class Import {
         }
         sheet.forEach((line, cells) -> {
             passedRows++;
-            if (line >= plan.fromLine()) {
-                batch.put(line, cells);
-                lastNeeded = Math.max(lastNeeded, sheet.references.lastNeededBy(line));
-                if (witness == 0 && (!plan.upsert() || sheet.key(cells).contains(Value.NULL))) {
-                    witness = line;
-                }
+            batch.put(line, cells);
+            lastNeeded = Math.max(lastNeeded, sheet.references.lastNeededBy(line));
+            if (witness == 0 && (!plan.upsert() || sheet.key(cells).contains(Value.NULL))) {
+                witness = line;
             }
             if ((batch.size() >= batchRows && line >= lastNeeded) || batch.size() == RemoteTables.MAX_EDITS) {
                 commit(sheet, false);
@@ -93,7 +91,6 @@ public final class Import {
     private void checkBatches(CheckedSheet sheet, int batchRows) throws IOException {
         List<Long> lines = new ArrayList<>();
         sheet.forEach((line, _) -> lines.add(line));
-        lines.removeIf(line -> line < plan.fromLine());
         long child = 0;
         long parent = 0;
         int rows = 0;

@@ -58,6 +58,7 @@ final class KeyCheck {
         for (int column : table.key()) {
             originals.add(originals(column));
         }
+        Set<List<Value>> leftOut = sheet.keysLeftOut();
         Map<List<Value>, List<Value>> spoilt = new LinkedHashMap<>();
         for (List<Value> key : lines.keySet()) {
             List<Set<Value>> readings = new ArrayList<>();
@@ -65,7 +66,7 @@ final class KeyCheck {
                 readings.add(Sets.union(Set.of(key.get(i)), originals.get(i).get(key.get(i))));
             }
             Sets.cartesianProduct(readings).stream()
-                    .filter(original -> !lines.containsKey(original))
+                    .filter(original -> !lines.containsKey(original) && !leftOut.contains(original))
                     .forEach(original -> spoilt.putIfAbsent(List.copyOf(original), key));
         }
         spoilt.keySet().retainAll(shown(spoilt.keySet()));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.network.Table;
@@ -22,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a sheet's rows into cells of a table. It is shown all rows first, to learn how the file spells its values. */
 final class RowReader {
-    /** How a spreadsheet saves a long number whose last digits it no longer shows. */
-    private static final Pattern SHORTENED = Pattern.compile(".*\\d[eE]\\+\\d{2,}");
+    /** A spreadsheet saves a long number so, with only the digits that it shows. */
+    private static final Pattern SCIENTIFIC =
+            Pattern.compile("(?:[.,](?<fraction>\\d*))?[eE](?<plus>\\+?)(?<exponent>\\d{1,3})$");
 
-    /** Other programs write no plus. Then digits are lost if the exponent goes past those that are written. */
-    private static final Pattern SCIENTIFIC = Pattern.compile("[.,](?<fraction>\\d+)[eE]\\+?(?<exponent>\\d{1,3})$");
+    /** A spreadsheet pads a number with zeros after so many digits. */
+    private static final int KEPT_DIGITS = 15;
 
     private static final MathContext SHOWN_DIGITS = new MathContext(14);
 
@@ -55,8 +57,10 @@ final class RowReader {
                 "--dates", DateOrder.class, options.dates(), (text, order) -> TimeSpelling.read(text, order, options));
     }
 
-    void observe(Sheet.Row row) {
-        fewestCells = Math.min(fewestCells, row.cells().size());
+    /** A row that is left out still shows how the file spells its values, as it did when an earlier run committed it. */
+    void observe(Sheet.Row row, boolean isLeftOut) {
+        fewestCells =
+                isLeftOut ? fewestCells : Math.min(fewestCells, row.cells().size());
         for (int i = 0; i < Math.min(row.cells().size(), header.columns().size()); i++) {
             String text = Guard.trim(row.cells().get(i));
             int column = header.columns().get(i);
@@ -79,6 +83,35 @@ final class RowReader {
         if (!commaInNumber && !isBare && header.format().getDelimiterString().equals(",")) {
             numbers.presume(DecimalMark.POINT);
         }
+    }
+
+    /** Whether every row has a comma past the header's last column. */
+    boolean hasSpareCommas() {
+        return fewestCells > header.columns().size()
+                && header.format().getDelimiterString().equals(",");
+    }
+
+    /** Whether the cell could stand in this column. */
+    boolean fits(String cell, int position) {
+        Table.Column column = table.columns().get(position);
+        try {
+            Value value = Guard.read(cell, options.nullText());
+            if (value instanceof Value.Text(String text)) {
+                column.type().fit(parse(text, column.type()));
+            }
+            return !(value instanceof Value.Null) || !column.notNull() || table.isFilledIn(position);
+        } catch (ValueException _) {
+            return false;
+        }
+    }
+
+    /** Whether the row leaves a column of the key empty, as a line of settings or totals does. */
+    boolean lacksKey(Sheet.Row row) {
+        return table.key().stream()
+                .filter(column -> !table.isFilledIn(column))
+                .map(header.columns()::indexOf)
+                .anyMatch(i -> i >= row.cells().size()
+                        || (i >= 0 && Guard.trim(row.cells().get(i)).isEmpty()));
     }
 
     /** By the position of their columns. An empty cell is NULL, or is left out where only a default can stand or the options say so. */
@@ -205,12 +238,17 @@ final class RowReader {
         };
     }
 
+    /** Digits are lost if the exponent goes past those that are written. A person's 1e3 has lost none. */
     private static boolean isShortened(String text) {
         Matcher parts = SCIENTIFIC.matcher(text);
-        return (text.indexOf('+') > 0 && SHORTENED.matcher(text).matches())
-                || (parts.find()
-                        && Integer.parseInt(parts.group("exponent"))
-                                > parts.group("fraction").length());
+        if (!parts.find()) {
+            return false;
+        }
+        int exponent = Integer.parseInt(parts.group("exponent"));
+        boolean isOfSpreadsheet =
+                !parts.group("plus").isEmpty() && parts.group("exponent").length() > 1;
+        int digits = Objects.requireNonNullElse(parts.group("fraction"), "").length();
+        return isOfSpreadsheet ? exponent > digits || exponent >= KEPT_DIGITS : digits > 0 && exponent > digits;
     }
 
     private Value date(String text) {

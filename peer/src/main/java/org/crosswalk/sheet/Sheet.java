@@ -18,6 +18,10 @@ final class Sheet implements AutoCloseable {
     record Row(long line, List<String> cells) {}
 
     final Header header;
+
+    /** Whether a space follows some comma in the first rows, as in prose. The cells do not tell, since they are trimmed. */
+    final boolean hasSpacedCommas;
+
     private final SheetOptions options;
     private final HeaderLookalikes lookalikes;
     private final SheetText text;
@@ -30,6 +34,7 @@ final class Sheet implements AutoCloseable {
         BufferedReader in = new BufferedReader(text);
         try {
             header = Header.find(in, table, options);
+            hasSpacedCommas = Header.ahead(in).contains(", ");
             parser = header.format().parse(in);
         } catch (IOException | RuntimeException e) {
             in.close();

@@ -3,6 +3,7 @@ package org.crosswalk.sheet;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ import org.crosswalk.value.Value;
 record ShownRows(RemoteTables remote, CheckedSheet sheet) {
     private static final int KEYS_OF_A_QUERY = 1000;
 
-    /** By their keys, with the columns that the given rows have. */
+    /** By their keys, with the columns that the given rows have, and all of a foreign key in which they have a placeholder. */
     Map<List<Value>, Map<Integer, Value>> of(Collection<Map<Integer, Value>> rows) throws IOException {
         Map<List<Value>, Map<Integer, Value>> shown = new HashMap<>();
         for (List<Map<Integer, Value>> part : Iterables.partition(rows, KEYS_OF_A_QUERY)) {
@@ -29,11 +30,18 @@ record ShownRows(RemoteTables remote, CheckedSheet sheet) {
         return shown;
     }
 
+    static boolean namesPlaceholder(Table.ForeignKey key, Map<Integer, Value> cells) {
+        return key.columns().stream().anyMatch(column -> cells.get(column) instanceof Value.Placeholder);
+    }
+
     /** Long texts may make a query or its answer too large, and then it is asked in halves. */
     private Map<List<Value>, Map<Integer, Value>> shown(List<Map<Integer, Value>> rows) throws IOException {
         Table table = sheet.table;
-        List<Integer> columns = Stream.concat(
-                        table.key().stream(), rows.stream().flatMap(row -> row.keySet().stream()))
+        Stream<Integer> ofUnknownParents = table.foreignKeys().stream()
+                .filter(key -> rows.stream().anyMatch(row -> namesPlaceholder(key, row)))
+                .flatMap(key -> key.columns().stream());
+        List<Integer> columns = Streams.concat(
+                        table.key().stream(), rows.stream().flatMap(row -> row.keySet().stream()), ofUnknownParents)
                 .distinct()
                 .toList();
         String query = "SELECT " + SqlText.columns(table, columns) + " FROM " + SqlText.name(table.name()) + " WHERE ("

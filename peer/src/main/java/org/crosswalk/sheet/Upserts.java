@@ -3,6 +3,7 @@ package org.crosswalk.sheet;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -37,6 +38,10 @@ final class Upserts {
     /** The old values of the UNIQUE columns that the batch changes. */
     private final SetMultimap<Integer, Value> replaced = HashMultimap.create();
 
+    /** What the keys with placeholders stand for by now, by their table. */
+    private final com.google.common.collect.Table<String, List<Value>, List<Value>> parentKeys =
+            HashBasedTable.create();
+
     Upserts(RemoteTables remote, CheckedSheet sheet, Collection<Map<Integer, Value>> rows) throws IOException {
         this.remote = remote;
         this.sheet = sheet;
@@ -49,6 +54,12 @@ final class Upserts {
                     shown.containsKey(key) || key.stream().noneMatch(Value.Placeholder.class::isInstance)
                             ? cells
                             : followed(cells, shown));
+        }
+        for (int i = 0; i < current.size(); i++) {
+            Map<Integer, Value> there = shown.get(sheet.key(current.get(i)));
+            if (there != null) {
+                current.set(i, withParentsOfToday(current.get(i), there));
+            }
         }
         current.forEach(cells -> noteReplaced(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
         current.forEach(cells -> add(cells, shown.getOrDefault(sheet.key(cells), Map.of())));
@@ -73,6 +84,53 @@ final class Upserts {
         Map<Integer, Value> moved = new HashMap<>(cells);
         table.key().forEach(column -> moved.put(column, there.get(column)));
         return moved;
+    }
+
+    /** The peer follows a placeholder to its parent only if it is sent the whole foreign key, of which a part may be left out. */
+    private Map<Integer, Value> withParentsOfToday(Map<Integer, Value> given, Map<Integer, Value> shown)
+            throws IOException {
+        Map<Integer, Value> cells = new HashMap<>(given);
+        for (Table.ForeignKey key : table.foreignKeys()) {
+            Table parent = requireNonNull(remote.peer().tables().get(key.parent()));
+            if (key.columns().size() == 1
+                    || !ShownRows.namesPlaceholder(key, given)
+                    || !Set.copyOf(key.parentColumns()).equals(Set.copyOf(parent.key()))) {
+                continue;
+            }
+            List<Integer> columns = parent.key().stream()
+                    .map(column -> key.columns().get(key.parentColumns().indexOf(column)))
+                    .toList();
+            List<Value> there = columns.stream()
+                    .map(column -> requireNonNull(shown.get(column)))
+                    .toList();
+            List<Value> written = columns.stream()
+                    .map(column -> given.getOrDefault(column, requireNonNull(shown.get(column))))
+                    .toList();
+            if (!written.equals(there) && !written.contains(Value.NULL)) {
+                List<Value> today = keyOfToday(parent, written);
+                for (int i = 0; i < columns.size(); i++) {
+                    int column = columns.get(i);
+                    if (written.get(i) instanceof Value.Placeholder
+                            && !table.key().contains(column)) {
+                        cells.replace(column, table.columns().get(column).type().fitOrKeep(today.get(i)));
+                    }
+                }
+            }
+        }
+        return cells;
+    }
+
+    private List<Value> keyOfToday(Table parent, List<Value> key) throws IOException {
+        List<Value> today = parentKeys.get(parent.name(), key);
+        if (today == null) {
+            JsonNode now = remote.why(parent, key).path("key");
+            today = parent.key().stream()
+                    .map(column ->
+                            Answer.value(now.path(parent.columns().get(column).name())))
+                    .toList();
+            parentKeys.put(parent.name(), key, today);
+        }
+        return today;
     }
 
     private void noteReplaced(Map<Integer, Value> cells, Map<Integer, Value> shown) {

@@ -58,6 +58,33 @@ class ImportChecksTest extends WithRegistry {
     }
 
     @Test
+    void rowsOfSettingsUnderTheHeaderAreLeftOutFromALineOn() throws IOException {
+        Path file = sheet(
+                "status;id;points",
+                "Manual posting",
+                "  Points Possible;;10,00",
+                "(read only);;-",
+                "",
+                "late;1;8",
+                "open;2;7");
+        assertThat(registry.failure("import", "north", "note", file))
+                .contains("line 2: ", "line 3: ", "--from-line 6", "Nothing was committed.");
+        assertThat(registry.failure("import", "north", "note", file, "--from-line", 4))
+                .contains("line 4: ")
+                .doesNotContain("line 3: ");
+        assertThat(registry.ok("import", "north", "note", file, "--from-line", 5, "--dry-run"))
+                .contains("All 2 rows");
+        registry.ok("import", "north", "note", file, "--from-line", 6, "--upsert");
+        assertThat(registry.rows("north", "SELECT id, points, status FROM note ORDER BY id"))
+                .containsExactly("1,8,late", "2,7,open");
+
+        // The lines that are left out still say whether the day comes first.
+        registry.ok("import", "north", "note", sheet("id,day", "3,30/06/2025", "4,01/02/2025"), "--from-line", 3);
+        assertThat(registry.rows("north", "SELECT id, day FROM note WHERE id > 2"))
+                .containsExactly("4,2025-02-01");
+    }
+
+    @Test
     void aLineWithACellTooManyIsRefusedThoughThatIsEmpty() throws IOException {
         assertThat(registry.failure("import", "north", "note", sheet("id,points,status", "1,8,5,", "2,7,late")))
                 .contains("line 2: it has 4 cells, and the header 3", "Nothing was committed.");
@@ -143,9 +170,9 @@ class ImportChecksTest extends WithRegistry {
         Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
         SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.INSERT);
         CheckedSheet checked =
-                new CheckedSheet(sheet("id,parent", "1,1", "2,1"), remote.table("unit"), options, progress);
+                new CheckedSheet(sheet("id,parent", "1,1", "2,1"), remote.table("unit"), options, 0, progress);
         sheet("parent,id", "3,3");
-        assertThatThrownBy(() -> new Import(remote, new Import.Plan(false, 1, 0), progress).run(checked))
+        assertThatThrownBy(() -> new Import(remote, new Import.Plan(false, 1), progress).run(checked))
                 .hasMessage("it has been changed during its import");
         assertThat(registry.rows("north", "SELECT * FROM unit")).isEmpty();
     }
@@ -153,8 +180,8 @@ class ImportChecksTest extends WithRegistry {
     private static String advice(RemoteTables remote, String table, Path file) {
         Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
         SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.UPSERT);
-        Import job = new Import(remote, new Import.Plan(true, null, 0), progress);
-        assertThatThrownBy(() -> job.run(new CheckedSheet(file, remote.table(table), options, progress)))
+        Import job = new Import(remote, new Import.Plan(true, null), progress);
+        assertThatThrownBy(() -> job.run(new CheckedSheet(file, remote.table(table), options, 0, progress)))
                 .hasMessageContaining("may or may not be committed");
         return job.stop();
     }

@@ -70,6 +70,10 @@ class SheetTest {
                 CLEAN.replace("\n1002", "\n\uFEFF\"student_id\",\"name\",\"mark\",\"day\"\n1002"),
                 CLEAN.replace("\n1002", "\nstudent_id,name,mark,day,,\n1002"),
                 CLEAN.replace("\n", ",\n").replace("\n1002", "\nstudent_id,name,mark,day\n1002"),
+                CLEAN.replace("30\n", "30,\n").replace("01\n", "01,\n"),
+                CLEAN.replace("8.5", "8.5E+00").replace("1001", "1.001E+03"),
+                CLEAN.replace(',', ';').replace("8.5", "8,500000e+000"),
+                CLEAN.replace("8.5", "85E-01"),
                 CLEAN.replace("1001", "'1001"),
                 CLEAN.replace("1001", "=\"1001\""));
     }
@@ -106,6 +110,12 @@ class SheetTest {
             student_id,sat~1,30.06.2025 9:05.5Z    | line 2: sat: '30.06.2025 9:05.5Z' is not a date
             student_id,mark~1,8~2,8500             | line 3: (8500.000) breaks CHECK (mark <= 2000)
             student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
+            student_id,mark,name~1,8,5,~2,7,0,     | line 2: it has more cells than the header, as have all others
+            student_id,mark,name~1,234,8,5,,       | line 2: it has more cells than the header, as have all others
+            student_id,mark,name,day~1,8,5,,       | line 2: it has more cells than the header, as have all others
+            name,student_id,mark~Oak,1,234,        | line 2: it has more cells than the header, as have all others
+            student_id~1E+05                       | line 2: student_id: '1E+05' has lost digits
+            student_id~1.2345678901234500E+16      | line 2: student_id: '1.2345678901234500E+16' has lost digits
             student_id,name,mark~1,8               | line 2: the row ends before the column mark
             student_id,name~1,"a~b"~~2,x~1,y       | line 6: the key (1) is on line 2 too
             student_id,name~1,a~2,"b~3,c           | line 3: a quote is never closed
@@ -183,7 +193,7 @@ class SheetTest {
     void roundingIsReported() throws IOException {
         Path file = Files.writeString(folder.resolve("sheet.csv"), "student_id,mark\n1,8.1000000000000014\n2,8.1235\n");
         StringWriter said = new StringWriter();
-        new CheckedSheet(file, GRADE, PLAIN, new Progress(new PrintWriter(said)));
+        new CheckedSheet(file, GRADE, PLAIN, 0, new Progress(new PrintWriter(said)));
         assertThat(said.toString()).contains("first on line 3: mark: 8.1235 becomes 8.124");
     }
 
@@ -227,6 +237,27 @@ class SheetTest {
     }
 
     @Test
+    void aCommaAtTheEndOfEveryRowIsRefusedOnlyIfEveryRowCanBeReadOtherwise() throws IOException {
+        Table student = NetworkReader.read(Map.of(
+                        "peers/north/peer.toml",
+                        "api = \"127.0.0.1:7001\"",
+                        "peers/north/schema.sql",
+                        "CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, faculty TEXT);"))
+                .peer("north")
+                .tables()
+                .get("student");
+        String names = "id,name,faculty\n1,Oak, Ula,\n2,Elm, Vik,\n";
+        assertThatThrownBy(() -> read(student, names.getBytes(UTF_8), PLAIN))
+                .hasMessageContaining("end the header with as many commas");
+        assertThat(read(student, names.replace("faculty", "faculty,").getBytes(UTF_8), PLAIN))
+                .hasSize(2);
+        assertThat(read(student, "id,name,faculty\n1,Ula,Law,\n".getBytes(UTF_8), PLAIN))
+                .hasSize(1);
+        assertThat(lines("student_id,mark,name\n1,8,5,\n2,7.5,6,\n".getBytes(UTF_8), PLAIN))
+                .containsExactly("1|5|8.000", "2|6|7.500");
+    }
+
+    @Test
     void aRowThatReadsLikeTheHeaderComesBack() throws IOException {
         Table tag = NetworkReader.read(Map.of(
                         "peers/north/peer.toml",
@@ -257,7 +288,7 @@ class SheetTest {
     private List<List<Value>> read(Table table, byte[] bytes, SheetOptions options) throws IOException {
         Path file = Files.write(folder.resolve("sheet.csv"), bytes);
         List<List<Value>> rows = new ArrayList<>();
-        new CheckedSheet(file, table, options, new Progress(new PrintWriter(Writer.nullWriter())))
+        new CheckedSheet(file, table, options, 0, new Progress(new PrintWriter(Writer.nullWriter())))
                 .forEach((_, cells) -> rows.add(List.copyOf(new TreeMap<>(cells).values())));
         return rows;
     }
