@@ -3,6 +3,7 @@ package org.crosswalk.cli;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Locale;
 import org.crosswalk.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,6 +49,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Numbers are also formatted into SQL and file names, which no locale may give other digits.
+        Locale.setDefault(Locale.ROOT);
         System.exit(commandLine().setOut(Output.standard()).execute(arguments));
     }
 

@@ -21,9 +21,14 @@ public final class Addresses {
     public static URI apiUri(Peer peer) {
         String host = peer.api().host();
         boolean bareIpv6 = host.contains(":") && !host.startsWith("[");
-        return URI.create((isLoopback(peer.api()) ? "http://" : "https://")
+        URI uri = URI.create((isLoopback(peer.api()) ? "http://" : "https://")
                 + (bareIpv6 ? "[" + host + "]" : host)
                 + ":"
                 + peer.api().port());
+        if (uri.getHost() == null) {
+            throw new IllegalArgumentException(
+                    "cannot call %s at the host %s; 'crosswalk check' says why".formatted(peer.name(), host));
+        }
+        return uri;
     }
 }

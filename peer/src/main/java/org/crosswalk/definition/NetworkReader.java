@@ -32,12 +32,14 @@ public final class NetworkReader {
     private final Problems problems;
     private final Statements statements = new Statements();
     private final StatementParser parser;
+    private final boolean isProposal;
 
     private NetworkReader(
             Collection<String> files, UnaryOperator<String> contents, Problems problems, boolean isProposal) {
         files.stream().filter(file -> !NetworkFolder.isHidden(file)).forEach(this.files::add);
         this.contents = contents;
         this.problems = problems;
+        this.isProposal = isProposal;
         parser = new StatementParser(isProposal);
     }
 
@@ -50,7 +52,7 @@ public final class NetworkReader {
         return read(folder, false);
     }
 
-    /** As {@link #read(Path)}, but refuses sizes of types that would not be kept. A definition in force may have those. */
+    /** As {@link #read(Path)}, but refuses sizes of types that would not be kept, and hosts that clients cannot call. A definition in force may have those. */
     public static Network readProposal(Path folder) {
         return read(folder, true);
     }
@@ -82,7 +84,7 @@ public final class NetworkReader {
     private Network network() {
         Map<String, Schema> schemas = schemas(peerNames());
         SortedMap<String, Peer> peers = new TreeMap<>();
-        PeerReader reader = new PeerReader(schemas.keySet());
+        PeerReader reader = new PeerReader(schemas.keySet(), isProposal);
         schemas.forEach((name, schema) -> {
             String file = "peers/" + name + "/peer.toml";
             withText(

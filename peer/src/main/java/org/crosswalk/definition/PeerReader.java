@@ -1,5 +1,7 @@
 package org.crosswalk.definition;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -20,9 +22,11 @@ final class PeerReader {
     private static final String EXAMPLE = "a host and a port in quotes, such as \"127.0.0.1:7001\"";
 
     private final Set<String> peers;
+    private final boolean isProposal;
     private final Map<Peer.Address, String> taken = new HashMap<>();
 
-    PeerReader(Set<String> peers) {
+    PeerReader(Set<String> peers, boolean isProposal) {
+        this.isProposal = isProposal;
         this.peers = peers;
     }
 
@@ -60,6 +64,12 @@ final class PeerReader {
         String host = parts.group(parts.group(1) == null ? 2 : 1)
                 .toLowerCase(Locale.ROOT)
                 .intern();
+        if (isProposal && key.equals("api") && !isHostOfUrl(host)) {
+            throw new Mistake(
+                    line,
+                    "HTTPS clients cannot call the host " + host
+                            + "; give it a name of letters, digits and hyphens between dots, or use its IP address");
+        }
         String earlier = taken.putIfAbsent(
                 new Peer.Address(host.equals("localhost") ? "127.0.0.1" : host, port),
                 file.problems().place(line));
@@ -67,5 +77,13 @@ final class PeerReader {
             throw new Mistake(line, "duplicate address " + text + ", first used at " + earlier);
         }
         return new Peer.Address(host, port);
+    }
+
+    private static boolean isHostOfUrl(String host) {
+        try {
+            return new URI("https", host, "/", null).getHost() != null;
+        } catch (URISyntaxException _) {
+            return false;
+        }
     }
 }

@@ -45,7 +45,8 @@ public record Applied(Path folder) {
             Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
             return pid != null
                     && ProcessHandle.of(pid)
-                            .filter(live -> nameOf(live).equals(process))
+                            .filter(live -> nameOf(live).equals(process)
+                                    || nameOf(live, argumentsOf(live)).equals(process))
                             .isPresent();
         }
     }
@@ -208,12 +209,13 @@ public record Applied(Path folder) {
         new Applied(other).write(digest().isEmpty() ? sources.files() : entries(), sources.digest());
     }
 
-    /** Writes files of a definition, each whole or not at all. */
+    /** Writes files of a definition, each whole or not at all. A link stays, and the file that it leads to is written. */
     public static void writeFiles(Path folder, Map<String, String> files) throws IOException {
         for (Map.Entry<String, String> file : files.entrySet()) {
             Path path = folder.resolve(file.getKey());
             PrivateFiles.createSharedFolder(Objects.requireNonNull(path.getParent()));
-            writeShared(path, draft -> Files.writeString(draft, file.getValue()));
+            writeShared(
+                    Files.exists(path) ? path.toRealPath() : path, draft -> Files.writeString(draft, file.getValue()));
         }
     }
 
@@ -292,11 +294,20 @@ public record Applied(Path folder) {
 
     /**
      * With its arguments, since a process id is given out again, and a process that has ended has none. The time of its start would
-     * not do: that moves whenever the clock is set.
+     * not do: that moves whenever the clock is set. Each JVM decodes the arguments by its own locale, so only what is ASCII counts.
+     * Earlier releases counted all.
      */
     private static String nameOf(ProcessHandle process) {
+        return nameOf(process, argumentsOf(process).replaceAll("[\\P{ASCII}?]", ""));
+    }
+
+    private static String nameOf(ProcessHandle process, String arguments) {
+        return process.pid() + " " + arguments.hashCode();
+    }
+
+    private static String argumentsOf(ProcessHandle process) {
         String line = process.info().commandLine().orElse("");
-        return process.pid() + " " + line.substring(line.indexOf(' ') + 1).hashCode();
+        return line.substring(line.indexOf(' ') + 1);
     }
 
     private Path receiptFile(String peer) {

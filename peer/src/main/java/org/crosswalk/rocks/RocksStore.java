@@ -25,6 +25,7 @@ public final class RocksStore implements Store, AutoCloseable {
     /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
     private static final String MARK_OF_FORMAT_4 = "synced-v1";
 
+    private final NativePath path;
     private final Tuning tuning;
     private final RocksDB db;
     private final BatchLog log;
@@ -37,7 +38,8 @@ public final class RocksStore implements Store, AutoCloseable {
 
     private final AtomicLong writeCount = new AtomicLong();
 
-    private RocksStore(Tuning tuning, RocksDB db, BatchLog log) {
+    private RocksStore(NativePath path, Tuning tuning, RocksDB db, BatchLog log) {
+        this.path = path;
         this.tuning = tuning;
         this.db = db;
         this.log = log;
@@ -46,11 +48,12 @@ public final class RocksStore implements Store, AutoCloseable {
     public static RocksStore open(Path folder) throws IOException {
         RocksDB.loadLibrary();
         PrivateFiles.restrict(PrivateFiles.createFolder(folder));
+        NativePath path = new NativePath(folder);
         Tuning tuning = new Tuning();
         RocksDB db = null;
         try {
-            List<byte[]> unflushed = readUnflushed(tuning, folder);
-            db = RocksDB.open(tuning.options, folder.toString());
+            List<byte[]> unflushed = readUnflushed(tuning, folder, path);
+            db = RocksDB.open(tuning.options, path.path().toString());
             for (byte[] batch : unflushed) {
                 apply(db, tuning, batch);
             }
@@ -58,12 +61,13 @@ public final class RocksStore implements Store, AutoCloseable {
                 db.flush(waiting);
             }
             Files.deleteIfExists(folder.resolve(MARK_OF_FORMAT_4));
-            return new RocksStore(tuning, db, new BatchLog(folder, lastFlushed(db, tuning)));
+            return new RocksStore(path, tuning, db, new BatchLog(folder, lastFlushed(db, tuning)));
         } catch (RocksDBException | IOException | StoreException e) {
             if (db != null) {
                 db.close();
             }
             tuning.close();
+            path.close();
             throw StoreException.of(e);
         }
     }
@@ -73,7 +77,8 @@ public final class RocksStore implements Store, AutoCloseable {
     }
 
     /** It only reads: opening for writing would delete the files that a damaged store no longer lists. */
-    private static List<byte[]> readUnflushed(Tuning tuning, Path folder) throws RocksDBException, IOException {
+    private static List<byte[]> readUnflushed(Tuning tuning, Path folder, NativePath path)
+            throws RocksDBException, IOException {
         long sequence = SyncMark.read(folder.resolve(MARK_OF_FORMAT_4));
         if (!isIn(folder)) {
             if (sequence == 0 && !BatchLog.isIn(folder)) {
@@ -81,7 +86,7 @@ public final class RocksStore implements Store, AutoCloseable {
             }
             throw StoreException.damaged(new IOException("its file CURRENT is missing"));
         }
-        try (RocksDB found = RocksDB.openReadOnly(tuning.options, folder.toString())) {
+        try (RocksDB found = RocksDB.openReadOnly(tuning.options, path.path().toString())) {
             if (found.getLatestSequenceNumber() < sequence) {
                 throw StoreException.lostWrites();
             }
@@ -183,9 +188,11 @@ public final class RocksStore implements Store, AutoCloseable {
      * files where it can, so it is quick.
      */
     public void copyTo(Path folder) {
-        try (Checkpoint checkpoint = Checkpoint.create(db)) {
-            checkpoint.createCheckpoint(folder.toString());
-        } catch (RocksDBException e) {
+        try (Checkpoint checkpoint = Checkpoint.create(db);
+                NativePath parent = new NativePath(folder.toAbsolutePath().resolveSibling(""))) {
+            checkpoint.createCheckpoint(
+                    parent.path().resolve(folder.getFileName()).toString());
+        } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
         }
     }
@@ -206,6 +213,7 @@ public final class RocksStore implements Store, AutoCloseable {
         stale.forEach(Cursor::close);
         db.close();
         tuning.close();
+        path.close();
         log.close();
     }
 }
