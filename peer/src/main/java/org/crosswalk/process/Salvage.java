@@ -36,6 +36,8 @@ public final class Salvage {
     private Salvage() {}
 
     /**
+     * What has been written.
+     *
      * @param held the lines of {@link #HELD_FILE}, which is written only if there are any
      * @param wasRecovering whether it had no tables, so that these come from its own log alone
      */

@@ -14,7 +14,7 @@ class DatesAndOffsetsTest {
     @Test
     void aDateEqualsItsLocalMidnightAndATimestampItsMoment(@TempDir Path original, @TempDir Path scratch)
             throws Exception {
-        new TestNetwork(original).laptop("north");
+        new TestNetwork(original).peer("north", "api = \"127.0.0.1:7001\"");
         Map<String, Boolean> conditions = Map.ofEntries(
                 Map.entry("DATE '2001-03-04' = '2001-03-04T00:00:00+01:00'", true),
                 Map.entry("'2001-03-04 00:00-0800' = day", true),

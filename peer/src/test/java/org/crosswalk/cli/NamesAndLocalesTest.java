@@ -62,7 +62,7 @@ class NamesAndLocalesTest {
     void neighboursMeetAtAHostWithAnUnderscore(@TempDir Path scratch) throws Exception {
         new TestNetwork(folder)
                 .peer("north", "api = \"127.0.0.1:7001\"\nlink = \"north_campus.localhost:8001\"")
-                .laptop("ada")
+                .peer("ada", "api = \"127.0.0.1:7002\"")
                 .students("north", "ada");
         try (Registry registry = new Registry(scratch, folder)) {
             registry.commit("north", "INSERT INTO student VALUES (1, 'Ula')");

@@ -21,7 +21,7 @@ class OutputFilesTest {
 
     @Test
     void aResultGoesIntoAPlainFileOrNowhere(@TempDir Path original) throws Exception {
-        new TestNetwork(original).laptop("north");
+        new TestNetwork(original).peer("north", "api = \"127.0.0.1:7001\"");
         Path old = Files.writeString(folder.resolve("old"), "last week");
         Path link = Files.createSymbolicLink(folder.resolve("latest"), old.getFileName());
         Path unmounted = Files.createSymbolicLink(folder.resolve("far"), folder.resolve("disk/north"));

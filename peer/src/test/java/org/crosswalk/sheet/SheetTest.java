@@ -111,7 +111,7 @@ class SheetTest {
             student_id,mark~1,8~2,8500             | line 3: (8500.000) breaks CHECK (mark <= 2000)
             student_id,mark~1,8,5                  | line 2: cell 3, '5', is under no heading
             student_id,mark,name~1,8,5,~2,7,0,     | line 2: it has more cells than the header, as have all others
-            student_id,mark,name~1,234,8,5,,       | line 2: it has more cells than the header, as have all others
+            student_id,mark,name,passed~1,234,8,0,,| line 2: it has more cells than the header, as have all others
             student_id,mark,name,day~1,8,5,,       | line 2: it has more cells than the header, as have all others
             name,student_id,mark~Oak,1,234,        | line 2: it has more cells than the header, as have all others
             student_id~1E+05                       | line 2: student_id: '1E+05' has lost digits
