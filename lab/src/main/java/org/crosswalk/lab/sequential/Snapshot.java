@@ -61,7 +61,7 @@ public final class Snapshot implements World {
         List<Image> rows = new ArrayList<>();
         items.forEach((item, state) -> {
             Rel rel = item.rel();
-            if (rel.table != null
+            if (rel.hasRows
                     && !rel.isBindings
                     && state.live(rel) != null
                     && tables.row(rel, item.key()) instanceof Image row

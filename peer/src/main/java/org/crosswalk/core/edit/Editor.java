@@ -20,6 +20,7 @@ import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.network.Table;
@@ -28,6 +29,7 @@ import org.crosswalk.protocol.Outcome;
 import org.crosswalk.request.VisibleRows;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one transaction's edits into own events, each of which names the birth that its author saw. It changes nothing itself. */
 public final class Editor implements VisibleRows {
@@ -49,7 +51,7 @@ public final class Editor implements VisibleRows {
     private final Sheet sheet;
     private final List<Change> changes = new ArrayList<>();
     private final List<List<Value>> typedKeys = new ArrayList<>();
-    private Edit.Undo undo;
+    private Edit.@Nullable Undo undo;
     private Tau stamp = Tau.NONE;
     private int edit;
 
@@ -70,7 +72,7 @@ public final class Editor implements VisibleRows {
     }
 
     @Override
-    public List<Value> get(Table table, List<Value> key) {
+    public @Nullable List<Value> get(Table table, List<Value> key) {
         return sheet.find(plan.rel(table.name()), key) instanceof Sheet.Draft draft ? List.of(draft.values) : null;
     }
 
@@ -100,10 +102,10 @@ public final class Editor implements VisibleRows {
     }
 
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
-    public Outcome.Refused checkThatAllShows() {
+    public Outcome.@Nullable Refused checkThatAllShows() {
         Tables now = new Tables(plan, rows.present());
         for (Change change :
-                undo != null || !plan.hasLocalMappings && changes.stream().allMatch(one -> one.rel.naming == null)
+                undo != null || (!plan.hasLocalMappings && changes.stream().allMatch(one -> one.rel.naming == null))
                         ? List.<Change>of()
                         : changes) {
             Image row = change.rel.isBindings || change.kind == State.ERASE ? null : now.row(change.rel, change.row);
@@ -153,7 +155,7 @@ public final class Editor implements VisibleRows {
                 && draft.hasTyped(rel.key)
                 && !Sheet.pick(draft.values, rel.key).equals(draft.base.at(rel.key));
         if (draft.base != null && (draft.isDeleted || isMoved)) {
-            delete(draft);
+            delete(draft, draft.base);
         }
         if (draft.isDeleted) {
             return;
@@ -181,7 +183,7 @@ public final class Editor implements VisibleRows {
         if (draft.base == null || isMoved) {
             insert(draft);
         } else if (draft.typed.stream().anyMatch(column -> rel.keyPlace[column] < 0)) {
-            update(draft);
+            update(draft, draft.base);
         }
     }
 
@@ -189,7 +191,18 @@ public final class Editor implements VisibleRows {
         Cell.Kind kind = value instanceof Value.Null
                 ? Cell.Kind.NULL
                 : Unknown.BLANK.is(value) ? Cell.Kind.PLACEHOLDER : Cell.Kind.ENTERED;
-        return new Cell(value, kind, verb, age, age, Stamps.of(stamp), Stamps.of(stamp), 0, Route.of(place), saw, null);
+        return new Cell(
+                value,
+                kind,
+                verb,
+                age,
+                age,
+                Stamps.of(stamp),
+                Stamps.of(stamp),
+                Taint.NONE,
+                Route.of(place),
+                saw,
+                null);
     }
 
     /** The age of the latest value that has come into a cell from elsewhere. */
@@ -201,8 +214,7 @@ public final class Editor implements VisibleRows {
         return latest;
     }
 
-    private void update(Sheet.Draft draft) {
-        Image base = draft.base;
+    private void update(Sheet.Draft draft, Image base) {
         Cell[] cells = new Cell[draft.rel.width];
         draft.typed.stream()
                 .filter(column -> draft.rel.keyPlace[column] < 0)
@@ -237,7 +249,7 @@ public final class Editor implements VisibleRows {
         }
         List<Image> merging = rel.naming == null
                 ? List.of()
-                : shown.find(rel.byName, Sheet.pick(draft.values, rel.naming)).stream()
+                : shown.find(rel.byName(), Sheet.pick(draft.values, rel.naming)).stream()
                         .filter(row -> row.at(rel.naming).equals(Sheet.pick(draft.values, rel.naming)))
                         .toList();
         Cell[] cells = new Cell[rel.width];
@@ -255,7 +267,7 @@ public final class Editor implements VisibleRows {
                         rel.place(c),
                         old == null ? saw : Tau.max(saw, old.saw()));
             }
-            if (old != null && old.kind() == Cell.Kind.NULL && !old.isInsert()) {
+            if (draft.base != null && old != null && old.kind() == Cell.Kind.NULL && !old.isInsert()) {
                 cleared[c] = cell(
                         Value.NULL,
                         Cell.Verb.UPDATE,
@@ -284,8 +296,7 @@ public final class Editor implements VisibleRows {
     }
 
     /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone. */
-    private void delete(Sheet.Draft draft) {
-        Image row = draft.base;
+    private void delete(Sheet.Draft draft, Image row) {
         boolean travels = draft.isDeleted || row.own() == null;
         Tau latest = row.witnesses().stream()
                 .map(witness -> witness.claim().support().age())

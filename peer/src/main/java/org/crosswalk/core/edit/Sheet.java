@@ -1,5 +1,7 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,17 +25,19 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Plain SQL on what a peer shows: runs the edits of one transaction with their actions, and keeps the net result of each row. */
 public final class Sheet {
     static final class Draft {
-        Rel rel;
+        final Rel rel;
         /** Null if this transaction inserts it. */
+        @Nullable
         Image base;
 
         Value[] values;
         /** As they are to be logged: a reference to a row that has no id of its own is that row's placeholder. */
-        Value[] spelled;
+        final Value[] spelled;
 
         final BitSet typed = new BitSet();
         final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
@@ -43,6 +47,12 @@ public final class Sheet {
         boolean isDeleted;
         boolean isDeletedByAction;
         boolean isFilled;
+
+        Draft(Rel rel, Value[] values) {
+            this.rel = rel;
+            this.values = values;
+            spelled = values.clone();
+        }
 
         boolean hasTyped(int[] columns) {
             return Arrays.stream(columns).anyMatch(typed::get);
@@ -119,12 +129,13 @@ public final class Sheet {
         return constraints.of(rel).key();
     }
 
-    private static Draft existing(Rel rel, List<Value> key, Draft draft) {
+    private static Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
         Editor.require(
                 draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
-        return draft;
+        return requireNonNull(draft);
     }
 
+    @Nullable
     Draft find(Rel rel, List<Value> key) {
         Value[] values = new Value[key.size()];
         Arrays.setAll(values, i -> resolve(key.get(i)));
@@ -132,14 +143,14 @@ public final class Sheet {
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    private List<Draft> find(Columns by, Value[] values) {
+    private List<Draft> find(Columns by, Value @Nullable [] values) {
         if (values == null) {
             return List.of();
         }
         Place place = new Place(by.id(), List.of(values));
         for (Row row : searched.add(place) ? constraints.having(by, values, Integer.MAX_VALUE) : List.<Row>of()) {
             if (drafted.add(row)) {
-                draft(shown.row(row.rel, row.key));
+                draft(requireNonNull(shown.row(row.rel, row.key)));
             }
         }
         List<Draft> found = new ArrayList<>(places.getOrDefault(place, Set.of()));
@@ -163,9 +174,7 @@ public final class Sheet {
     }
 
     private Draft draft(Rel rel, Value[] values) {
-        Draft draft = new Draft();
-        draft.rel = rel;
-        draft.spelled = values.clone();
+        Draft draft = new Draft(rel, values);
         drafts.add(draft);
         set(draft, values);
         return draft;
@@ -234,7 +243,7 @@ public final class Sheet {
         }
     }
 
-    private void requireFree(Rel rel, Value[] values, Draft but) {
+    private void requireFree(Rel rel, Value[] values, @Nullable Draft but) {
         Draft other = find(rel, pick(values, rel.key));
         Editor.require(
                 other == null || other == but,
@@ -248,7 +257,7 @@ public final class Sheet {
             Value value = resolve(typed);
             boolean isKey = draft.rel.keyPlace[column] >= 0;
             boolean isReference = draft.rel.isReference[column];
-            if (Unknown.BLANK.is(value) || (isKey || isReference) && value.equals(values[column])) {
+            if (Unknown.BLANK.is(value) || ((isKey || isReference) && value.equals(values[column]))) {
                 return;
             }
             values[column] = value;
@@ -281,7 +290,7 @@ public final class Sheet {
     }
 
     /** Gives a row these values, or with null deletes it, and acts on its children. */
-    private void change(Draft parent, Value[] values) {
+    private void change(Draft parent, Value @Nullable [] values) {
         Value[] old = parent.values;
         parent.isDeleted = values == null;
         set(parent, values == null ? old : values);
@@ -319,7 +328,7 @@ public final class Sheet {
                     .forEach(i -> values[columns[i]] =
                             parent.values[reference.parent().columns()[i]]);
             change(child, values);
-        } else if (action == Table.Action.RESTRICT || action == Table.Action.NO_ACTION && !spelled.equals(old)) {
+        } else if (action == Table.Action.RESTRICT || (action == Table.Action.NO_ACTION && !spelled.equals(old))) {
             restrictions.add(() -> Editor.require(
                     child.isDeleted || !pick(child.values, columns).equals(old),
                     "foreign_key",

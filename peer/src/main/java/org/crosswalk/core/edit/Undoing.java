@@ -1,5 +1,7 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,7 +56,7 @@ public final class Undoing {
     public List<Change> changes(Tau stamp) {
         byte[] entry = rows.batch.get(Space.LOG.key().tau(target));
         require(entry != null, "it is no transaction of this peer");
-        List<Change> logged = Change.readLogged(plan, target, entry).stream()
+        List<Change> logged = Change.readLogged(plan, target, requireNonNull(entry)).stream()
                 .flatMap(change -> change.asApplied(plan, rows))
                 .toList();
         require(logged.stream().noneMatch(change -> change.kind == State.UNDO), "it is an undo");
@@ -126,13 +128,13 @@ public final class Undoing {
                 ? null
                 : item(change).stateAt(target.previous()).live(change.rel);
         for (Statement statement : life == null ? List.<Statement>of() : life.statements) {
-            boolean isAccepted = change.kind == State.ERASE
-                    && plan.atlas.isErasable(statement.claim().support(), plan.self);
+            boolean isAccepted =
+                    change.kind == State.ERASE && isErasable(statement.claim().support());
             for (int c = 0; change.kind == State.EDIT && c < change.rel.width; c++) {
                 isAccepted |= change.body.cell(c) instanceof Cell typed
                         && typed.kind() == Cell.Kind.NULL
                         && statement.claim().cell(c) instanceof Cell theirs
-                        && plan.atlas.isErasable(theirs, plan.self);
+                        && isErasable(theirs);
             }
             require(!isAccepted, "the origin of a row accepts its deletes");
         }
@@ -155,16 +157,16 @@ public final class Undoing {
                     "a later transaction has edited the same cells");
         }
         if (rel.isBindings
-                || change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE)) {
+                || (change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE))) {
             (rel.isBindings ? plan.owners : List.of(rel)).forEach(parent -> requireNoReferenceSince(parent, change));
         }
         if (change.kind == State.ERASE && shown.row(rel, change.row) instanceof Image now) {
             require(
-                    now.own() == null
+                    (now.own() == null
                                     && rel.naming != null
                                     && now.parts().stream()
                                             .noneMatch(part -> part.key().equals(change.row)
-                                                    && part.life().isLive())
+                                                    && part.life().isLive()))
                             || taken.stream()
                                     .anyMatch(other -> other.rel == rel
                                             && now.parts().stream()
@@ -189,14 +191,23 @@ public final class Undoing {
                     ? constraints.having(
                             reference.child(), resolved(change.row).toArray(Value[]::new), Integer.MAX_VALUE)
                     : List.<Row>of()) {
-                Cell cell =
-                        shown.row(child.rel, child.key).winner(reference.child().columns()[0]);
+                Cell cell = requireNonNull(shown.row(child.rel, child.key))
+                        .winner(reference.child().columns()[0]);
                 require(
                         cell.age().isAtMost(target)
                                 || !shown.binding.local(cell.value()).equals(change.row.getFirst())
-                                || change.rel.isBindings && cell.author().origin() != plan.self,
+                                || (change.rel.isBindings && cell.author().origin() != plan.self),
                         "a later transaction refers to its new id");
             }
         }
+    }
+
+    /** Whether the peer that entered this value accepts that this peer deletes it. */
+    private boolean isErasable(Cell cell) {
+        return cell.kind() != Cell.Kind.NULL
+                && cell.route()
+                        .tables()
+                        .anyMatch(table ->
+                                plan.atlas.acceptsDeletes(table, cell.author().origin(), plan.self));
     }
 }

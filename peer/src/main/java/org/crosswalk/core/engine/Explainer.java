@@ -109,7 +109,7 @@ final class Explainer {
                 plan.name(cell.author()),
                 cell.author().sortable(),
                 Instant.ofEpochMilli(cell.author().wallMs()),
-                cell.route().size() <= 1 ? List.of() : plan.atlas.mappingsOn(cell.route()),
+                cell.route().size() <= 1 ? List.of() : plan.atlas.mappingsOn(cell.route()::touches),
                 List.of(),
                 fate,
                 false,

@@ -7,10 +7,9 @@ import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.meaning.Concern;
-import org.crosswalk.core.meaning.Numbers;
-import org.crosswalk.core.meaning.Numbers.Fate;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.program.Numbers.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
@@ -78,8 +77,7 @@ final class Uptake {
         List<Key> speakers = new ArrayList<>();
         concern.tables().stream().forEach(table -> forEachRow(plan.rels.get(table), row -> speakers.add(row.id)));
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
-        Firing firing =
-                core.replay.step(speakers, Numbers.DROPS_PAST ? Tau.stamp(2, 0) : plan.editionAfter(taken), arrival);
+        Firing firing = core.replay.step(speakers, plan.editionAfter(taken), arrival);
         core.gate.file(arrival, true);
         core.jobs.fire(firing, root, 0, wave, 0);
         core.post.outboxes.announce(root);

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /** What placeholders stand for. Each has an item in a hidden table, whose cells merge like any others. */
 public final class Binding {
@@ -51,12 +52,12 @@ public final class Binding {
         return List.of(Unknown.usual(placeholder));
     }
 
-    private Life item(Value placeholder) {
+    private @Nullable Life item(Value placeholder) {
         return world.state(plan.bindings, keyOf(placeholder)).live(plan.bindings);
     }
 
     /** The chain of the first local claim of this column, or null. */
-    private Cell decided(Value placeholder, int column) {
+    private @Nullable Cell decided(Value placeholder, int column) {
         Life item = item(placeholder);
         for (int i = 0; item != null && i < item.patches.size(); i++) {
             if (item.patches.get(i).cell(column) != null) {
@@ -98,7 +99,7 @@ public final class Binding {
         Value value = start;
         for (int hops = 0; !isUnbound && hops < MOST_HOPS && Unknown.canBeBound(value) && item(value) != null; hops++) {
             List<Cell> offers = offers(value);
-            if (offers.isEmpty() || !offers.getFirst().isInsert() && clash(value) != null) {
+            if (offers.isEmpty() || (!offers.getFirst().isInsert() && clash(value) != null)) {
                 break;
             }
             value = offers.getFirst().value();
@@ -116,19 +117,21 @@ public final class Binding {
     }
 
     /** All that it has been found to be, the firmest first. */
-    static List<Cell> found(Life item) {
-        return item.patches.stream()
-                .map(patch -> patch.cells()[FOUND])
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(Cell::value, FIRMEST_FIRST))
-                .toList();
+    static List<Cell> found(@Nullable Life item) {
+        return item == null
+                ? List.of()
+                : item.patches.stream()
+                        .map(patch -> patch.cells()[FOUND])
+                        .filter(Objects::nonNull)
+                        .sorted(Comparator.comparing(Cell::value, FIRMEST_FIRST))
+                        .toList();
     }
 
     /** They are judged by the trust of the table whose id it is. */
     List<Cell> fills(Value id) {
         Life item = item(id);
         if (item == null
-                || item.marks.isEmpty() && item.patches.stream().allMatch(patch -> patch.cell(OFFER) == null)) {
+                || (item.marks.isEmpty() && item.patches.stream().allMatch(patch -> patch.cell(OFFER) == null))) {
             return List.of();
         }
         return Merge.cell(
@@ -138,7 +141,7 @@ public final class Binding {
                 OFFER);
     }
 
-    private Rel owner(Value id) {
+    private @Nullable Rel owner(Value id) {
         for (Rel rel : plan.owners) {
             for (Value spelling : unbound().spellings(id)) {
                 State state = world.state(rel, List.of(spelling));
@@ -155,7 +158,7 @@ public final class Binding {
     }
 
     /** Null if it has no fill, or its fill counts. */
-    public Clash clash(Value id) {
+    public @Nullable Clash clash(Value id) {
         List<Cell> fills = fills(id);
         Rel rel = fills.isEmpty() || fills.getFirst().isInsert() ? null : owner(id);
         if (rel == null) {
@@ -183,7 +186,7 @@ public final class Binding {
                     && theirs.getFirst().value().equals(fill.value())
                     && owner(rival) == rel) {
                 Tau since = Tau.max(shownSince(rel, rival), theirs.getFirst().age());
-                if (since.isBefore(earliest) || since.equals(earliest) && rival.hashCode() < first.hashCode()) {
+                if (since.isBefore(earliest) || (since.equals(earliest) && rival.hashCode() < first.hashCode())) {
                     earliest = since;
                     first = rival;
                     clash = new Clash(
@@ -211,7 +214,7 @@ public final class Binding {
 
     /** All values that stand for the same as this one, in a fixed order. */
     List<Value> spellings(Value value) {
-        if (value instanceof Value.Null || !value.isReal() && !Unknown.canBeBound(value)) {
+        if (value instanceof Value.Null || (!value.isReal() && !Unknown.canBeBound(value))) {
             return List.of(value);
         }
         Value meant = resolve(value);

@@ -2,9 +2,11 @@ package org.crosswalk.core.meaning;
 
 import java.util.List;
 import java.util.Objects;
+import org.crosswalk.core.program.Taint;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value, or a row's existence, with its provenance.
@@ -13,7 +15,7 @@ import org.crosswalk.value.Values;
  * @param age by which it competes: its author, or the later move that chose its parent
  * @param causes the edit that it translates, and the one that chose its parent
  * @param needs all edits that it was computed from. It is held with them
- * @param taint a bit for each of its authors that some peer distrusts
+ * @param taint those of its authors that some peer distrusts
  * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found
  * @param next in a claim: the value of the next class, or null
  */
@@ -25,10 +27,10 @@ public record Cell(
         Tau age,
         Stamps causes,
         Stamps needs,
-        long taint,
+        Taint taint,
         Route route,
         Tau saw,
-        Cell next) {
+        @Nullable Cell next) {
     /** From the weakest to the strongest. */
     public enum Kind {
         NULL,
@@ -58,7 +60,7 @@ public record Cell(
                 age,
                 Stamps.NONE,
                 Stamps.NONE,
-                0,
+                Taint.NONE,
                 route,
                 Tau.NONE,
                 null);
@@ -85,8 +87,14 @@ public record Cell(
         return kind == Kind.ENTERED ? with(value, Kind.REPLACED) : this;
     }
 
-    Cell by(Route other, long otherTaint) {
+    Cell by(Route other, Taint otherTaint) {
         return new Cell(value, kind, verb, author, age, causes, needs, otherTaint, other, Tau.NONE, null);
+    }
+
+    Cell tainted(Taint other) {
+        return other.equals(taint)
+                ? this
+                : new Cell(value, kind, verb, author, age, causes, needs, other, route, saw, next);
     }
 
     Cell seeing(Tau upTo) {
@@ -95,7 +103,7 @@ public record Cell(
                 : new Cell(value, kind, verb, author, age, causes, needs, taint, route, upTo, null);
     }
 
-    Cell before(Cell other) {
+    Cell before(@Nullable Cell other) {
         return other == next ? this : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
     }
 
@@ -137,8 +145,8 @@ public record Cell(
     }
 
     static Cell chain(List<Cell> cells) {
-        Cell first = null;
-        for (int i = cells.size() - 1; i >= 0; i--) {
+        Cell first = cells.getLast().before(null);
+        for (int i = cells.size() - 2; i >= 0; i--) {
             first = cells.get(i).before(first);
         }
         return first;
@@ -147,18 +155,18 @@ public record Cell(
     @Override
     public boolean equals(Object other) {
         return this == other
-                || other instanceof Cell c
+                || (other instanceof Cell c
                         && age.equals(c.age)
                         && author.equals(c.author)
                         && kind == c.kind
                         && verb == c.verb
-                        && taint == c.taint
+                        && taint.equals(c.taint)
                         && saw.equals(c.saw)
                         && value.equals(c.value)
                         && route.equals(c.route)
                         && causes.equals(c.causes)
                         && needs.equals(c.needs)
-                        && Objects.equals(next, c.next);
+                        && Objects.equals(next, c.next));
     }
 
     /** The same in every run, since it breaks ties. */
@@ -167,7 +175,7 @@ public record Cell(
         long hash =
                 (((value.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31
                         + Objects.hashCode(next);
-        return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31 + taint + saw.hash())
+        return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31 + taint.hashCode() + saw.hash())
                         * 0x9E3779B97F4A7C15L)
                 + kind.ordinal() * 3
                 + verb.ordinal();

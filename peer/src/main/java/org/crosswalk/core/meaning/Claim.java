@@ -1,12 +1,16 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one source says of a row. The machinery only compares, subtracts and stores claims.
@@ -19,7 +23,14 @@ import org.crosswalk.value.Value;
  * @param cells by column; null where nothing is said
  */
 public record Claim(
-        Tau birth, Cell support, List<Home> homes, Tau latest, int depth, int flags, Tau member, Cell[] cells) {
+        Tau birth,
+        @Nullable Cell support,
+        List<Home> homes,
+        Tau latest,
+        int depth,
+        int flags,
+        Tau member,
+        Cell[] cells) {
     /** The row has had another key, and takes the edits that were made under that. */
     public static final int MOVED = 1;
     /** A patch for a row that has left. No reader sees it. */
@@ -44,8 +55,14 @@ public record Claim(
     }
 
     /** A claim does not know the columns that its table has gained since. */
-    public Cell cell(int column) {
+    public @Nullable Cell cell(int column) {
         return column < cells.length ? cells[column] : null;
+    }
+
+    /** Only to be asked if it {@link #exists}. */
+    @Override
+    public Cell support() {
+        return requireNonNull(support);
     }
 
     public boolean exists() {
@@ -54,11 +71,12 @@ public record Claim(
 
     /** The transaction that entered the row. */
     public Tau root() {
-        return exists() ? support.author() : birth.txn();
+        return support != null ? support.author() : birth.txn();
     }
 
+    /** A patch has the empty one. */
     public Route route() {
-        return exists() ? support.route() : null;
+        return support != null ? support.route() : Route.EMPTY;
     }
 
     public boolean is(int flag) {
@@ -153,7 +171,7 @@ public record Claim(
         }
         return new Claim(
                 birth,
-                exists() ? support.redated(stamp.ageless(), stamp) : null,
+                support != null ? support.redated(stamp.ageless(), stamp) : null,
                 homes,
                 latest,
                 depth,
@@ -183,10 +201,10 @@ public record Claim(
     @Override
     public boolean equals(Object other) {
         return this == other
-                || other instanceof Claim c
+                || (other instanceof Claim c
                         && member.equals(c.member)
                         && hasSupportOf(c)
-                        && Arrays.equals(cells, c.cells);
+                        && Arrays.equals(cells, c.cells));
     }
 
     @Override
@@ -198,5 +216,15 @@ public record Claim(
     @Override
     public String toString() {
         return birth + " " + support + " " + homes + "/" + flags + "/" + depth + Arrays.toString(cells);
+    }
+
+    /** With its support and each of its cells changed. */
+    Claim mapped(UnaryOperator<Cell> change) {
+        Cell[] changed = new Cell[cells.length];
+        for (int c = 0; c < changed.length; c++) {
+            changed[c] = cells[c] == null ? null : change.apply(cells[c]);
+        }
+        return new Claim(
+                birth, support == null ? null : change.apply(support), homes, latest, depth, flags, member, changed);
     }
 }

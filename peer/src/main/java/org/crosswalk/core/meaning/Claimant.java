@@ -9,16 +9,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Taint;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** One head atom of one match: either the support of a row further on, or an update of the row that the match came from. */
 final class Claimant {
     private static final int MOST_DEPTH = 110;
-    private static final boolean NAMES_ALL = Boolean.getBoolean("crosswalk.allNames");
-    private static final boolean DROPS_BLANKS = !Boolean.getBoolean("crosswalk.keepBlanks");
-    private static final boolean FORGETS_CHOOSERS = !Boolean.getBoolean("crosswalk.keepChoosers");
 
     private record Address(List<Value> key, Tau birth) {
         boolean isOf(Given given) {
@@ -34,16 +38,16 @@ final class Claimant {
     private final Match match;
     private final Image.Witness witness;
     /** Null, unless the match is of a row that has left. */
-    private final Life ghost;
+    private final @Nullable Life ghost;
 
     private final Translation translation;
     private final int line;
-    private List<Value> guards;
-    private Home home;
+    private @Nullable List<Value> guards;
+    private @Nullable Home home;
     private boolean isReturn;
 
     /** Of the anchor's supports, one speaks for each spelling and taint: if possible, one that did not come from the target. */
-    static void give(Speaker speaker, Tables tables, Target target, Match match, Life ghost) {
+    static void give(Speaker speaker, Tables tables, Target target, Match match, @Nullable Life ghost) {
         if (speaker.plan.atlas.recursion.deduces(target.id) && !match.isBroken()) {
             if (ghost == null && !speaker.isErasing) {
                 Deduction.give(speaker, tables, target, match);
@@ -51,15 +55,17 @@ final class Claimant {
             return;
         }
         List<Image.Witness> speaking = new ArrayList<>(1);
-        for (int pass = 0; pass < 2 && !speaker.latest.atlas.numbers.isVoid(target.rule.number); pass++) {
+        for (int pass = 0; pass < 2; pass++) {
             for (Image.Witness witness : match.rows()[target.anchor].witnesses()) {
                 boolean speaks = hasBeenThere(target, witness) == (ghost == null) == (pass == 1)
                         && (target.anchor != match.join().start
                                 || witness.part().key().equals(speaker.key));
                 for (Image.Witness other : speaking) {
                     speaks &= other.part() != witness.part()
-                            || other.claim().support().taint()
-                                    != witness.claim().support().taint();
+                            || !other.claim()
+                                    .support()
+                                    .taint()
+                                    .equals(witness.claim().support().taint());
                 }
                 if (speaks) {
                     speaking.add(witness);
@@ -73,7 +79,8 @@ final class Claimant {
         return witness.claim().route().visited(target.place(), target.gathers);
     }
 
-    private Claimant(Speaker speaker, Tables tables, Target target, Match match, Image.Witness witness, Life ghost) {
+    private Claimant(
+            Speaker speaker, Tables tables, Target target, Match match, Image.Witness witness, @Nullable Life ghost) {
         this.speaker = speaker;
         this.target = target;
         this.match = match;
@@ -112,8 +119,8 @@ final class Claimant {
             give(new Address(unknown, birth), support(new Address(unknown, birth), new Cell[target.formulas.length]));
             return;
         }
-        if (atlas.isCyclic(rule) && depth() > (atlas.recurses() ? Tau.LAST_ROUND : MOST_DEPTH)
-                || depth() > 2 && breeds()) {
+        if ((atlas.isCyclic(rule) && depth() > (atlas.recurses() ? Tau.LAST_ROUND : MOST_DEPTH))
+                || (depth() > 2 && breeds())) {
             speaker.stop(rule);
             return;
         }
@@ -121,13 +128,13 @@ final class Claimant {
         boolean hasOwnId = !target.gathers
                 && Collections.disjoint(target.identity, target.atom.table().key());
         translation.isReturn = isReturn = !target.combines && comesBack(home != null && (hasOwnId || hasHomesKey));
-        if (isReturn && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(key))) {
+        if (isReturn && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(home, key))) {
             speaker.stop(rule);
         }
         if (isReturn && home == null) {
             return;
         }
-        Address to = isReturn ? new Address(home.key(), home.birth()) : new Address(key, birth);
+        Address to = isReturn && home != null ? new Address(home.key(), home.birth()) : new Address(key, birth);
         if (!isReturn && guards().contains(rowHash(target.table, key))) {
             return;
         } else if (speaker.isErasing) {
@@ -162,10 +169,10 @@ final class Claimant {
                 Rel.hash(new Encoder().tuple(key).toBytes())));
     }
 
-    private boolean differsBeyondIds(List<Value> key) {
+    private boolean differsBeyondIds(Home home, List<Value> key) {
         IntPredicate isId = i -> Unknown.NAMED.is(key.get(i))
                 || rule.isInvented(
-                        Head.term(target.atom, target.atom.table().key().get(i)));
+                        Atoms.term(target.atom, target.atom.table().key().get(i)));
         return Seal.isSealed(home.key())
                 ? IntStream.range(0, key.size()).noneMatch(isId)
                 : IntStream.range(0, key.size())
@@ -262,7 +269,7 @@ final class Claimant {
                         : support(address, cells)));
         if (!said.isEmpty() && (ghost == null || isReturn)) {
             for (Given name : translation.names) {
-                if (!isReturn || NAMES_ALL || mentions(said, name.row().getFirst())) {
+                if (!isReturn || mentions(said, name.row().getFirst())) {
                     speaker.name(name);
                 }
             }
@@ -310,10 +317,10 @@ final class Claimant {
         for (Translation.Result result : results) {
             Cell cell = result.cell();
             boolean mayReturn = cell.kind() != Cell.Kind.NULL && (ghost == null || cell.isCorrection());
-            if (!result.isEcho() && (!isReturn || mayReturn && !wentElsewhere(cell, to, standing))) {
+            if (!result.isEcho() && (!isReturn || (mayReturn && !wentElsewhere(cell, to, standing)))) {
                 cells.add(cell);
             } else if (!isReturn
-                    && (target.identity.contains(formula.column()) || isName(formula) && !standing.containsKey(to))) {
+                    && (target.identity.contains(formula.column()) || (isName(formula) && !standing.containsKey(to)))) {
                 cells.add(cell.replaced());
             } else {
                 speaker.hasRecalled |= results.size() > 1 || !standing.isEmpty();
@@ -356,10 +363,10 @@ final class Claimant {
         Route route = result.cause().route();
         return rule.isInvented(formula.term())
                 || hasBeenThere(target, witness)
-                || route.isReturned
+                || (route.isReturned
                         && (!hasOther
                                 || Arrays.stream(target.formulas)
-                                        .noneMatch(other -> other != null && route.wasIn(other.place())));
+                                        .noneMatch(other -> other != null && route.wasIn(other.place()))));
     }
 
     /** By address, the latest value that this line has sent whose edit still stands. */
@@ -390,13 +397,12 @@ final class Claimant {
     }
 
     private void say(Address to, Target.Formula formula, List<Cell> cells, Map<Address, Cell[]> said) {
-        if (target.distrusted != 0) {
-            cells.removeIf(cell -> (cell.taint() & target.distrusted) != 0);
+        if (!target.distrusted.isEmpty()) {
+            cells.removeIf(cell -> cell.taint().meets(target.distrusted));
         }
         // Each child has a blank of its own, so no two would say the same. One that this head invents is the same for
         // all.
-        if (DROPS_BLANKS
-                && target.isCounted
+        if (target.isCounted
                 && target.isGathered(formula)
                 && !target.identity.contains(formula.column())
                 && !rule.isInvented(formula.term())) {
@@ -404,7 +410,7 @@ final class Claimant {
         }
         if (ghost != null) {
             cells.removeIf(cell -> !cell.isCorrection()
-                    || Tau.max(ghost.left, cell.age()).isBefore(rule.changed) && !speaker.hasSent(target.peer, cell));
+                    || (Tau.max(ghost.left, cell.age()).isBefore(rule.changed) && !speaker.hasSent(target.peer, cell)));
             cells.addAll(isReturn || ghost.left.isBefore(rule.added) ? List.of() : translation.undoneSince(formula));
         }
         if (!cells.isEmpty()) {
@@ -416,12 +422,13 @@ final class Claimant {
     private Claim support(Address to, Cell[] cells) {
         Cell exists = witness.claim().support();
         Route route = exists.route();
-        long taint = exists.taint();
+        Taint taint = exists.taint();
         List<Home> homes = homes();
         for (int atom = 0; atom < rule.body.size(); atom++) {
             if (atom != target.anchor) {
-                taint |=
-                        rule.isImplied[atom] ? 0 : row(atom).support().support().taint();
+                taint = rule.isImplied[atom]
+                        ? taint
+                        : taint.with(row(atom).support().support().taint());
                 route = joinParent(atom, route, homes);
                 restOn(row(atom));
             }
@@ -437,11 +444,11 @@ final class Claimant {
             homes.add(new Home(Home.GUARDS, Tau.NONE, guards(), false));
         }
         for (Spot spot : target.tested) {
-            taint |= translation.read(spot).getFirst().taint();
+            taint = taint.with(translation.read(spot).getFirst().taint());
         }
         for (int column : target.identity) {
             Cell part = translation.identity(column).cell();
-            taint |= part.taint();
+            taint = taint.with(part.taint());
             route = route.plusColumnsOf(part.route());
         }
         Tau latest = Tau.NONE;
@@ -480,7 +487,7 @@ final class Claimant {
     }
 
     /** A copy has moved if its anchor has, or if this line gave it under another key before. */
-    private boolean isMoved(Address to, long taint) {
+    private boolean isMoved(Address to, Taint taint) {
         if (!target.canMove) {
             return false;
         }
@@ -492,7 +499,7 @@ final class Claimant {
         for (Given given : target.isCounted ? List.<Given>of() : speaker.memory) {
             boolean isSame = given.line() == line
                     && given.claim().exists()
-                    && given.claim().support().taint() == taint;
+                    && given.claim().support().taint().equals(taint);
             if (isSame && to.isOf(given)) {
                 return isMoved || given.claim().is(Claim.MOVED);
             }
@@ -537,7 +544,7 @@ final class Claimant {
     /** A parent, and the rows that it is a copy of, are homes too. It is not supported in return, unless it was gathered. */
     private Route joinParent(int atom, Route route, List<Home> homes) {
         Image parent = row(atom);
-        if (target.roles[atom] == Target.Role.OTHER && !target.combines
+        if ((target.roles[atom] == Target.Role.OTHER && !target.combines)
                 || target.isGuard[atom]
                 || parent.rel() == row(target.anchor).rel()) {
             return route;
@@ -559,7 +566,7 @@ final class Claimant {
     }
 
     private void give(Address to, Claim claim) {
-        if (speaker.isErasing || claim.exists() && (claim.support().taint() & target.distrusted) != 0) {
+        if (speaker.isErasing || (claim.exists() && claim.support().taint().meets(target.distrusted))) {
             return;
         }
         int source = target.isCounted
@@ -582,7 +589,7 @@ final class Claimant {
     private long distinction() {
         long hash = mix(
                 mix(target.id, witness.part().key().hashCode()),
-                witness.claim().support().taint());
+                witness.claim().support().taint().hashCode());
         for (int atom = 0; atom < target.roles.length; atom++) {
             if (target.roles[atom] == Target.Role.OTHER) {
                 hash = mix(
@@ -590,7 +597,7 @@ final class Claimant {
                         target.combines
                                 ? row(atom).life().birth.hash()
                                         + row(atom).parts().getFirst().key().hashCode()
-                                : row(atom).support().support().taint());
+                                : row(atom).support().support().taint().hashCode());
             }
         }
         for (int slot : target.combines ? Set.<Integer>of() : target.said) {
@@ -615,12 +622,12 @@ final class Claimant {
                 cells[c] = cells[c].redated(stamp, stamp.ageless());
                 isDated |= !cells[c].equals(claim.cell(c));
             }
-            if (FORGETS_CHOOSERS && cells[c] != null && target.isGathered(target.formulas[c])) {
+            if (cells[c] != null && target.isGathered(target.formulas[c])) {
                 cells[c] = cells[c].lessChoosers();
             }
         }
-        Cell support = claim.support();
-        if (isGathered) {
+        Cell support = claim.exists() ? claim.support() : null;
+        if (support != null && isGathered) {
             Tau age = support.age().equals(stamp) || claim.depth() == 1
                     ? support.age().ageless()
                     : support.age();

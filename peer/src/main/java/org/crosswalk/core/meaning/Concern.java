@@ -1,11 +1,16 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.value.Tau;
 
 /**
@@ -21,7 +26,9 @@ public record Concern(boolean rereads, BitSet tables) {
         BitSet tables = new BitSet();
         for (; plan.since.isAfter(after) && plan.earlier != null; plan = plan.earlier) {
             rereads |= !plan.atlas.trustOfAll(plan.self).equals(plan.earlier.atlas.trustOfAll(plan.self))
-                    || plan.rels.stream().anyMatch(rel -> !rel.reading().equals(rel.earlier.reading()));
+                    || plan.rels.stream()
+                            .anyMatch(rel -> !rel.reading()
+                                    .equals(requireNonNull(rel.earlier).reading()));
             Map<Object, BitSet> now = rules(plan, true);
             Map<Object, BitSet> before = rules(plan.earlier, false);
             now.forEach((rule, read) -> tables.or(before.remove(rule) == null ? read : tables));

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.core.program.Taint;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
@@ -36,21 +38,21 @@ final class Deduction {
                 match.rows()[target.anchor].witnesses().getFirst());
         int depth = 0;
         Tau stamp = Tau.NONE;
-        long taint = 0;
+        Taint taint = Taint.NONE;
         for (int atom = 0; atom < match.rows().length; atom++) {
             Image row = match.rows()[atom];
             depth = Math.max(depth, row.support().depth());
             stamp = Tau.max(stamp, row.support().support().age());
-            taint |= row.support().support().taint();
+            taint = taint.with(row.support().support().taint());
             for (int column : target.rule.valuesRead(atom)) {
                 depth = Math.max(depth, depthOfValue(row, column));
-                taint |= row.winner(column).taint();
+                taint = taint.with(row.winner(column).taint());
             }
         }
         if (depth >= MOST_DEPTH || translation.inventsFromItsLike()) {
             speaker.stop(target.rule);
             return;
-        } else if ((taint & target.distrusted) != 0) {
+        } else if (taint.meets(target.distrusted)) {
             return;
         }
         Tau age = stamp.ageless();
@@ -97,7 +99,7 @@ final class Deduction {
         List<Image> all = new ArrayList<>(rows.size());
         for (Image row : rows) {
             Set<List<Value>> seen = row.witnesses().size() == 1
-                            || row.parts().size() == 1 && row.cells().stream().allMatch(cells -> cells.size() == 1)
+                            || (row.parts().size() == 1 && row.cells().stream().allMatch(cells -> cells.size() == 1))
                     ? null
                     : new HashSet<>();
             for (Image.Witness witness : row.witnesses()) {
@@ -121,11 +123,11 @@ final class Deduction {
             Cell said = place >= 0
                     ? witness.claim().support().with(witness.part().key().get(place), Cell.Kind.ENTERED)
                     : witness.claim().cell(c);
-            if (place >= 0
-                    || said != null
-                            && said.kind() == Cell.Kind.PLACEHOLDER
-                            && Unknown.isNameless(said.value())
-                            && row.winner(c).isInsert()) {
+            if (said != null
+                    && (place >= 0
+                            || (said.kind() == Cell.Kind.PLACEHOLDER
+                                    && Unknown.isNameless(said.value())
+                                    && row.winner(c).isInsert()))) {
                 cells.set(c, List.of(said.before(null)));
                 values[c] = said.value();
             }

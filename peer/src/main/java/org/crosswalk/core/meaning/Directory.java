@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +11,7 @@ import org.crosswalk.network.Table;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /** The rules that every peer has without a mapping: which id a code gets, what a placeholder is found to be, and placeholder parents. */
 final class Directory {
@@ -27,7 +30,7 @@ final class Directory {
         unbound = new Tables(plan, world, true);
     }
 
-    void speak(Image row) {
+    void speak(@Nullable Image row) {
         if (rel.naming != null && Unknown.canBeBound(speaker.key.getFirst())) {
             State state = world.sibling(rel, speaker.key);
             Value spelled = speaker.key.getFirst();
@@ -53,11 +56,11 @@ final class Directory {
         }
     }
 
-    private Cell remembered(int column) {
+    private @Nullable Cell remembered(int column) {
         return remembered(speaker.memory, column);
     }
 
-    private Cell remembered(List<Given> said, int column) {
+    private @Nullable Cell remembered(List<Given> said, int column) {
         for (Given given : said) {
             if (given.head() == Plan.SCOUT && given.source() == speaker.source(column)) {
                 return given.claim().cell(column);
@@ -71,26 +74,28 @@ final class Directory {
     }
 
     /** The UNIQUE values that its claims give, or null. */
-    private List<Value> claimedName(State state) {
+    private @Nullable List<Value> claimedName(State state) {
         Life life = state.lives(rel).stream()
                 .filter(one -> one.isLive() || one.isHidden)
                 .findFirst()
                 .orElse(null);
         Claim claim = life != null ? life.statements.getFirst().claim() : state.name();
-        return claim == null || Arrays.stream(rel.naming).anyMatch(column -> claim.cell(column) == null)
+        return claim == null || Arrays.stream(rel.byName().columns()).anyMatch(column -> claim.cell(column) == null)
                 ? null
-                : Arrays.stream(rel.naming)
+                : Arrays.stream(rel.byName().columns())
                         .mapToObj(column -> speaker.tables.binding.resolve(
-                                claim.cell(column).value()))
+                                requireNonNull(claim.cell(column)).value()))
                         .toList();
     }
 
     private List<Value> nameOf(Image row) {
-        return row.at(rel.naming).stream().map(speaker.tables.binding::resolve).toList();
+        return row.at(rel.byName().columns()).stream()
+                .map(speaker.tables.binding::resolve)
+                .toList();
     }
 
     /** The UNIQUE values that an id's row has, or last had; or null. */
-    private List<Value> lastName(Tables tables, Value id) {
+    private @Nullable List<Value> lastName(Tables tables, Value id) {
         if (tables.row(rel, List.of(id)) instanceof Image row) {
             return nameOf(row);
         }
@@ -101,7 +106,9 @@ final class Directory {
     /** A code keeps its id while it is claimed. So a corrected code keeps its row, and the old code then starts another. */
     private Value lookUpOrCreate(Value code, State state) {
         Cell latest = remembered(speaker.lastRound, Binding.ID);
-        boolean isDecided = latest != null && latest.next().age().equals(speaker.txn);
+        boolean isDecided = latest != null
+                && latest.next() instanceof Cell former
+                && former.age().equals(speaker.txn);
         Cell entries = isDecided ? latest : remembered(Binding.ID);
         Value id = entries == null ? Unknown.usual(code) : entries.value();
         State earlier = world.before(speaker.txn).sibling(rel, speaker.key);
@@ -121,7 +128,7 @@ final class Directory {
     }
 
     /** Whether this row has gone on under another code in this transaction. */
-    private boolean hasMovedAway(Life life) {
+    private boolean hasMovedAway(@Nullable Life life) {
         return life != null
                 && withBirth(life.birth)
                         .anyMatch(next -> next.life().since.equals(speaker.txn)
@@ -132,8 +139,9 @@ final class Directory {
 
     private Stream<Image.Piece> withBirth(Tau birth) {
         return world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
-                .map(key -> new Image.Piece(key, world.state(rel, key).live(rel)))
-                .filter(piece -> piece.life() != null && piece.life().birth.equals(birth))
+                .flatMap(key -> world.state(rel, key).live(rel) instanceof Life life && life.birth.equals(birth)
+                        ? Stream.of(new Image.Piece(key, life))
+                        : Stream.empty())
                 .toList()
                 .stream();
     }
@@ -143,7 +151,7 @@ final class Directory {
         Tables before = new Tables(plan, world.before(speaker.txn), true);
         List<Value> name = claimedName(state);
         Value chosen = null;
-        for (List<Value> key : name == null ? List.<List<Value>>of() : speaker.tables.keys(rel.byName, name)) {
+        for (List<Value> key : name == null ? List.<List<Value>>of() : speaker.tables.keys(rel.byName(), name)) {
             List<Life> lives = key.equals(speaker.key) || !Unknown.CODE.is(key.getFirst())
                     ? List.of()
                     : world.state(rel, key).lives(rel);
@@ -151,7 +159,8 @@ final class Directory {
                     && nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
                             .equals(name)) {
                 Value id = before.binding.localAt(key.getFirst(), lives.getFirst().left);
-                boolean isCurrent = lives.getFirst().left.isAtLeast(speaker.txn) || name.equals(lastName(before, id));
+                boolean isCurrent =
+                        lives.getFirst().left.isAtLeast(speaker.txn) || Objects.equals(name, lastName(before, id));
                 chosen = isCurrent && (chosen == null || id.hashCode() < chosen.hashCode()) ? id : chosen;
             }
         }
@@ -168,7 +177,7 @@ final class Directory {
                 && earlierState.lives(rel).stream().anyMatch(old -> old.birth.equals(life.birth));
         Value free = last;
         for (int generation = 0;
-                hasLostIt && free.equals(last) || isTaken(before, free, code, name, isBack);
+                (hasLostIt && free.equals(last)) || isTaken(before, free, code, name, isBack);
                 generation++) {
             free = Unknown.NAMED.like(code, generation);
         }
@@ -176,12 +185,12 @@ final class Directory {
     }
 
     /** An id that has gone on under another code is that one's. Only the row that had it can take it back, once that code is not claimed. */
-    private boolean isTaken(Tables before, Value id, Value code, List<Value> name, boolean isBack) {
+    private boolean isTaken(Tables before, Value id, Value code, @Nullable List<Value> name, boolean isBack) {
         return before.binding.spellings(id).stream()
                         .anyMatch(other -> Unknown.CODE.is(other)
                                 && !other.equals(code)
                                 && (isClaimed(world.state(rel, List.of(other)))
-                                        || !isBack && !isClaimed(before.world.state(rel, List.of(other)))))
+                                        || (!isBack && !isClaimed(before.world.state(rel, List.of(other))))))
                 && !Objects.equals(name, lastName(before, id));
     }
 
@@ -194,7 +203,7 @@ final class Directory {
         }
         Image holder = name == null || name.contains(Value.NULL)
                 ? null
-                : speaker.tables.keys(rel.byName, name).stream()
+                : speaker.tables.keys(rel.byName(), name).stream()
                         .map(key -> unbound.row(rel, key))
                         .filter(row -> row != null && nameOf(row).equals(name))
                         .min(this::compareHolders)
@@ -212,9 +221,12 @@ final class Directory {
         }
         Cell fill = fill(id);
         if (fill == null
-                || idOf(holder).isReal()
+                || (idOf(holder).isReal()
                         && !unbound.binding.isInUse(
-                                rel, id, fill, holder.winner(rel.naming[0]).age())) {
+                                rel,
+                                id,
+                                fill,
+                                holder.winner(rel.byName().columns()[0]).age()))) {
             Cell found = offer(holder.support().support().with(idOf(holder), Cell.Kind.ENTERED))
                     .seeing(holder.life().birth);
             speaker.bind(plan.self, id, Binding.FOUND, found, speaker.source(Binding.FOUND));
@@ -226,7 +238,7 @@ final class Directory {
     }
 
     /** The fill or the neighbour's offer that counts, or null. */
-    private Cell fill(Value id) {
+    private @Nullable Cell fill(Value id) {
         List<Cell> fills = id.isReal() ? List.of() : unbound.binding.fills(id);
         return fills.isEmpty() || unbound.binding.clash(id) != null ? null : fills.getFirst();
     }
@@ -238,7 +250,7 @@ final class Directory {
                         .thenComparing(row -> !(fill(idOf(row)) instanceof Cell fill
                                 && fill.value().isReal()))
                         .thenComparing(row -> !Unknown.NAMED.is(idOf(row)))
-                : Comparator.comparing(
+                : Comparator.comparingLong(
                                 (Image row) -> -(long) rel.rank(row.support().root()))
                         .thenComparing(row -> row.own() == null)
                         .thenComparing(row -> row.support().support().age());
@@ -267,9 +279,9 @@ final class Directory {
         unify(
                 row.cells().get(column).stream()
                         .filter(cell -> cell.kind() == Cell.Kind.PLACEHOLDER
-                                ? Unknown.SHARED.is(cell.value()) || isStated && Unknown.isNameless(cell.value())
+                                ? Unknown.SHARED.is(cell.value()) || (isStated && Unknown.isNameless(cell.value()))
                                 : cell == winner
-                                        && (cell.value().isReal() || isStated && Unknown.CODE.is(cell.value())))
+                                        && (cell.value().isReal() || (isStated && Unknown.CODE.is(cell.value()))))
                         .toList(),
                 column);
     }
@@ -342,7 +354,7 @@ final class Directory {
                     .toList();
             List<Cell> offers = speaker.tables.binding.offers(placeholder);
             boolean isElsewhere =
-                    !offers.isEmpty() && offers.getFirst().isInsert() || parent == rel && key.equals(speaker.key);
+                    (!offers.isEmpty() && offers.getFirst().isInsert()) || (parent == rel && key.equals(speaker.key));
             if (!isElsewhere && !key.contains(Value.NULL) && !isStated(speaker.tables.row(parent, key))) {
                 Cell exists = child.support().support();
                 Claim claim = new Claim(
@@ -366,7 +378,7 @@ final class Directory {
         }
     }
 
-    private static boolean isStated(Image parent) {
+    private static boolean isStated(@Nullable Image parent) {
         return parent != null
                 && parent.witnesses().stream()
                         .anyMatch(witness -> !witness.claim().birth().equals(Binding.BIRTH));

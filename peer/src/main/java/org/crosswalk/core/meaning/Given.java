@@ -19,14 +19,14 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
     @Override
     public boolean equals(Object other) {
         return this == other
-                || other instanceof Given g
+                || (other instanceof Given g
                         && peer == g.peer
                         && head == g.head
                         && line == g.line
                         && source == g.source
                         && row.equals(g.row)
                         && subject.equals(g.subject)
-                        && claim.equals(g.claim);
+                        && claim.equals(g.claim));
     }
 
     /** Equal for two versions of one claim. */

@@ -1,8 +1,10 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
+import org.crosswalk.core.program.Places;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row that another came from. A return is addressed to it.
@@ -12,9 +14,9 @@ import org.crosswalk.value.Value;
  */
 public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
     /** In the place of a table: the key is the hashes of the guard rows that the other rests on. */
-    static final int GUARDS = 1 << 18;
+    static final int GUARDS = Places.NO_TABLE;
 
-    static Home in(List<Home> homes, int table) {
+    static @Nullable Home in(List<Home> homes, int table) {
         for (int i = 0; i < homes.size(); i++) {
             if (homes.get(i).table == table) {
                 return homes.get(i);
@@ -26,11 +28,11 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
     @Override
     public boolean equals(Object other) {
         return this == other
-                || other instanceof Home home
+                || (other instanceof Home home
                         && table == home.table
                         && birth.equals(home.birth)
                         && isOriginal == home.isOriginal
-                        && key.equals(home.key);
+                        && key.equals(home.key));
     }
 
     @Override

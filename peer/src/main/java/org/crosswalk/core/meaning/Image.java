@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.List;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A merged row.
@@ -43,7 +44,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
     }
 
     /** The part that was inserted here, or null. */
-    public Piece own() {
+    public @Nullable Piece own() {
         for (Witness witness : witnesses) {
             if (witness.statement.isOwn()) {
                 return witness.part;
@@ -68,7 +69,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             if (!cell.isInsert()
                     || cell.kind() != winner.kind()
                     || !cell.value().equals(winner.value())
-                    || cell.taint() != winner.taint()) {
+                    || !cell.taint().equals(winner.taint())) {
                 break;
             }
             first = cell.age().isBefore(first.age()) ? cell : first;

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Rule;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;
 import org.crosswalk.value.Call;

@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +23,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     public Claim asClaim(Tau stamp) {
         Cell support = Cell.bare(new Value.Int(kind), asOf, Route.EMPTY)
                 .seeing(body.latest())
-                .before(body.support());
+                .before(body.exists() ? body.support() : null);
         List<Home> address =
                 List.of(new Home(rel.index, body.birth(), key, false), new Home(rel.index, seen, List.of(), false));
         return new Claim(stamp, support, address, stamp, 0, body.flags(), Tau.NONE, body.cells());
@@ -109,7 +111,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
 
     private static List<Value> idsOfRowsNamed(Tables tables, Value name, Value entry) {
         return tables.plan.owners.stream()
-                .flatMap(owner -> tables.world.find(owner.byOldName, List.of(entry)).stream()
+                .flatMap(owner -> tables.world.find(requireNonNull(owner.byOldName), List.of(entry)).stream()
                         .map(key -> tables.row(owner, key)))
                 .filter(row -> row != null && row.rel().oldNames(row.values()).contains(name))
                 .flatMap(row -> row.parts().stream())

@@ -7,6 +7,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** One of the rows that have had a key: the one that is there, or a ghost. It does not change once {@link Lives} has made it. */
 public final class Life {
@@ -15,7 +16,7 @@ public final class Life {
     /** The oldest birth, which mappings pass on, and all that it answers to. */
     public Tau birth = Tau.NONE;
 
-    public Stamps births;
+    public Stamps births = Stamps.NONE;
     public Tau since = Tau.NONE;
     public Tau left = NOW;
     /** Its supports, the best first. A ghost keeps the last that it had. */
@@ -34,6 +35,7 @@ public final class Life {
 
     Route route = Route.EMPTY;
     /** Its merge, kept for when no other life joins it. */
+    @Nullable
     Image alone;
 
     public boolean isLive() {
@@ -94,7 +96,7 @@ public final class Life {
                 return false;
             }
         }
-        return (isLive() || births.equals(other.births) && rel.isListedByBirth(this) == rel.isListedByBirth(other))
+        return (isLive() || (births.equals(other.births) && rel.isListedByBirth(this) == rel.isListedByBirth(other)))
                 && edits(isRead).equals(other.edits(isRead))
                 && isDisputed(rel) == other.isDisputed(rel);
     }

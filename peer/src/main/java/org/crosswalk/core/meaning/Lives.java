@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts an item's inputs into rows: the lives now, from the lives at the end of the last transaction. */
 final class Lives {
@@ -13,8 +14,6 @@ final class Lives {
     private static final int PLAIN_GHOSTS = 4;
 
     private static final int IDLE_BIRTHS = 32;
-    private static final boolean KEEPS_PLACES = !Boolean.getBoolean("crosswalk.noSeniors");
-    private static final boolean REPEATS_MORE = !Boolean.getBoolean("crosswalk.fewRepeats");
 
     private final State state;
     private final Rel rel;
@@ -24,8 +23,8 @@ final class Lives {
     private Lives(State state, Rel rel) {
         this.state = state;
         this.rel = rel;
-        inputs = rel.atlas.tainted(state.inputs);
-        marks = rel.atlas.taintedMarks(state.marks);
+        inputs = rel.authors.tainted(state.inputs);
+        marks = rel.authors.taintedMarks(state.marks);
     }
 
     /** The live one first, and then the ghosts from the latest to the earliest. */
@@ -65,7 +64,9 @@ final class Lives {
     /** A mention neither keeps nor brings back a row that was deleted at its origin. It begins another. */
     private boolean goesOn(Life old, Stamps supported) {
         return old.births.any(birth -> supported.has(birth)
-                && (!old.isDead && !state.buried.has(old.birth) || birth.equals(old.birth) || !isOnlyMentioned(birth)));
+                && ((!old.isDead && !state.buried.has(old.birth))
+                        || birth.equals(old.birth)
+                        || !isOnlyMentioned(birth)));
     }
 
     private boolean isOnlyMentioned(Tau birth) {
@@ -126,27 +127,24 @@ final class Lives {
         for (Statement input : inputs) {
             if (!input.claim().exists()
                     || !rel.trusts(input.claim().support())
-                    || input.isOwn() && !counts(input, input.claim().birth())) {
-                continue;
+                    || (input.isOwn() && !counts(input, input.claim().birth()))) {
+
             } else if (input.isOf(life.births)) {
                 life.statements.add(lessErased(input));
             } else {
                 life.patches = State.plus(life.patches, saidAfterItsDelete(input));
             }
         }
-        order(life, first != null && first.isLive() ? first.statements : List.of());
-        boolean goesOn = first != null && first.isLive();
-        life.since = goesOn ? first.since : state.txn;
-        life.homes = goesOn
-                ? first.homes
-                : rel.isBindings
-                        ? List.of()
-                        : life.statements.getFirst().claim().homes();
-        life.route = goesOn
-                ? first.route
-                : rel.isBindings
-                        ? Route.EMPTY
-                        : life.statements.getFirst().claim().route();
+        Life former = first != null && first.isLive() ? first : null;
+        order(life, former != null ? former.statements : List.of());
+        life.since = former != null ? former.since : state.txn;
+        if (former != null) {
+            life.homes = former.homes;
+            life.route = former.route;
+        } else if (!rel.isBindings) {
+            life.homes = life.statements.getFirst().claim().homes();
+            life.route = life.statements.getFirst().claim().route();
+        }
         return life;
     }
 
@@ -188,7 +186,7 @@ final class Lives {
             }
         }
         if (!ghost.isHidden) {
-            rel.atlas.tainted(old.statements).stream()
+            rel.authors.tainted(old.statements).stream()
                     .filter(last -> !last.isOwn())
                     .forEach(ghost.statements::add);
         }
@@ -244,14 +242,14 @@ final class Lives {
         }
         if (life.statements.size() > 1) {
             // Round a recursion the shallowest must speak, since deductions take their depth from it.
-            boolean keepsPlaces = rel.isParent && KEEPS_PLACES && !rel.atlas.recursion.isAround(rel.id);
+            boolean keepsPlaces = rel.isParent && !rel.atlas.recursion.isAround(rel.id);
             life.statements.sort(keepsPlaces ? (one, other) -> compareAsParents(one, other, seniors) : Statement.ORDER);
-            boolean mayRepeatMembers = rel.isParent && REPEATS_MORE && !life.isDisputed(rel);
+            boolean mayRepeatMembers = rel.isParent && !life.isDisputed(rel);
             for (int i = 1; i < life.statements.size(); i++) {
                 Statement statement = life.statements.get(i);
                 boolean mayRepeat = statement.claim().is(Claim.DEDUCED)
-                        || rel.isParent
-                                && (mayRepeatMembers || statement.members().size() == 0);
+                        || (rel.isParent
+                                && (mayRepeatMembers || statement.members().size() == 0));
                 if (mayRepeat && isRepetition(statement, life.statements.subList(0, i))) {
                     life.statements.remove(i--);
                 }
@@ -264,12 +262,14 @@ final class Lives {
         for (int c = 0; c < patch.cells().length; c++) {
             Cell theirs = patch.cell(c);
             boolean isStated = theirs == null;
-            for (int i = 0; !isStated && theirs.isInsert() && theirs.next() == null && i < statements.size(); i++) {
+            for (int i = 0;
+                    !isStated && theirs != null && theirs.isInsert() && theirs.next() == null && i < statements.size();
+                    i++) {
                 isStated = statements.get(i).claim().cell(c) instanceof Cell mine
                         && !mine.route().isCopy
                         && mine.age().equals(theirs.age())
                         && mine.kind() == theirs.kind()
-                        && mine.taint() == theirs.taint()
+                        && mine.taint().equals(theirs.taint())
                         && mine.value().equals(theirs.value());
             }
             if (!isStated) {
@@ -281,8 +281,8 @@ final class Lives {
 
     /** Of those that have come the same way, the one with the later values is the first. */
     private static int compareAsParents(Statement one, Statement other, List<Statement> seniors) {
-        int order = Long.bitCount(one.claim().support().taint())
-                - Long.bitCount(other.claim().support().taint());
+        int order = one.claim().support().taint().size()
+                - other.claim().support().taint().size();
         order = order != 0 ? order : Boolean.compare(other.isOwn(), one.isOwn());
         order = order != 0 ? order : place(one, seniors) - place(other, seniors);
         order = order != 0 ? order : one.claim().depth() - other.claim().depth();
@@ -308,14 +308,14 @@ final class Lives {
     }
 
     /** The latest update, then the earliest insert, then nothing. */
-    private static int compareByNews(Cell one, Cell other) {
+    private static int compareByNews(@Nullable Cell one, @Nullable Cell other) {
         int weight = weight(one);
-        return weight != weight(other) || weight == -2
+        return one == null || other == null || weight != weight(other) || weight == -2
                 ? weight - weight(other)
                 : weight * Integer.signum(one.age().compareTo(other.age()));
     }
 
-    private static int weight(Cell cell) {
+    private static int weight(@Nullable Cell cell) {
         return cell == null || cell.kind() != Cell.Kind.ENTERED ? -2 : cell.isInsert() ? -1 : 1;
     }
 
@@ -355,7 +355,8 @@ final class Lives {
     private boolean isFirstFromAnInheritor(Claim claim, List<Statement> better) {
         for (int c = 0; c < rel.width; c++) {
             for (int table : claim.cell(c) == null ? new int[0] : rel.inheritors[c]) {
-                boolean isFirst = claim.cell(c).route().touches(table);
+                boolean isFirst =
+                        claim.cell(c) instanceof Cell said && said.route().touches(table);
                 for (int i = 0; isFirst && i < better.size(); i++) {
                     isFirst = better.get(i).members().size() == 0
                             || !(better.get(i).claim().cell(c) instanceof Cell cell
@@ -377,15 +378,15 @@ final class Lives {
                     && (mine == null
                             || theirs.next() != null
                             || mine.kind() != theirs.kind()
-                            || mine.taint() != theirs.taint()
+                            || !mine.taint().equals(theirs.taint())
                             || !(mine.age().equals(theirs.age())
                                     ? mine.value().equals(theirs.value())
-                                    : REPEATS_MORE && makesStale(mine, theirs, c)))) {
+                                    : makesStale(mine, theirs, c)))) {
                 return false;
             }
         }
-        return (other.is(Claim.DEDUCED) || one.birth().equals(other.birth()) && one.flags() == other.flags())
-                && one.support().taint() == other.support().taint();
+        return (other.is(Claim.DEDUCED) || (one.birth().equals(other.birth()) && one.flags() == other.flags()))
+                && one.support().taint().equals(other.support().taint());
     }
 
     /** One peer has entered both. Either it has updated the other value since, or it has only inserted this one once more. */

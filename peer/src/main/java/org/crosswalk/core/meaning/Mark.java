@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Tau;
@@ -19,6 +21,6 @@ public record Mark(Tau birth, int column, Cell cell) {
 
     static Mark read(Decoder in, Tau txn) {
         Claim claim = Claim.read(in, txn);
-        return new Mark(claim.birth(), claim.cells().length - 1, claim.cell(claim.cells().length - 1));
+        return new Mark(claim.birth(), claim.cells().length - 1, requireNonNull(claim.cell(claim.cells().length - 1)));
     }
 }

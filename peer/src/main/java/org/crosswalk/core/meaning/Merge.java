@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The stateless merge of some lives into one row. Placeholders stay as they are spelled. */
 final class Merge {
@@ -91,7 +92,7 @@ final class Merge {
         return cells;
     }
 
-    private static void hear(Rel rel, Cell chain, List<Cell> cells) {
+    private static void hear(Rel rel, @Nullable Cell chain, List<Cell> cells) {
         for (Cell cell = chain; cell != null; cell = cell.next()) {
             Cell alone = cell.before(null);
             if (rel.trusts(alone) && !cells.contains(alone)) {
@@ -101,7 +102,7 @@ final class Merge {
     }
 
     /** An own value replaces what its author saw. A NULL hides that, and this peer's earlier values. */
-    private static void type(List<Cell> typed, List<Cell> cells, Cell filler) {
+    private static void type(List<Cell> typed, List<Cell> cells, @Nullable Cell filler) {
         typed.sort(Comparator.comparing(Cell::age));
         int first = 0;
         for (int i = 0; i < typed.size(); i++) {
@@ -132,7 +133,7 @@ final class Merge {
     }
 
     /** What a column shows that a support leaves out, or null. */
-    private static Cell filler(Rel rel, List<Value> key, int position, Cell exists) {
+    private static @Nullable Cell filler(Rel rel, List<Value> key, int position, Cell exists) {
         Table.Column column = rel.table.columns().get(position);
         if (!column.defaultValue().isReal() && !column.notNull()) {
             return null;

@@ -3,10 +3,12 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.core.program.Taint;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Writes or reads the claims of one record. A stamp, a route or a value that the record has had before takes one byte. */
 public final class Packing {
@@ -78,7 +80,7 @@ public final class Packing {
                 && cell.causes().size() == 1
                 && cell.causes().last().equals(cell.age())
                 && (!hasNeeds || cell.needs().equals(cell.causes()))
-                && cell.taint() == 0
+                && cell.taint().isEmpty()
                 && cell.saw().isNone();
         out.octet(cell.kind().ordinal()
                 | cell.verb().ordinal() << 3
@@ -91,7 +93,7 @@ public final class Packing {
             writeStamp(out, cell.age());
             write(out, cell.causes());
             write(out, cell.needs());
-            writeStamp(out.number(cell.taint()), cell.saw());
+            writeStamp(cell.taint().write(out), cell.saw());
         }
         int known = routes.lastIndexOf(cell.route());
         out.number(known + 1);
@@ -104,7 +106,7 @@ public final class Packing {
         }
     }
 
-    private Cell readCell(Decoder in) {
+    private @Nullable Cell readCell(Decoder in) {
         int head = in.octet();
         if (head == ABSENT || head == GONE) {
             return head == ABSENT ? null : Cell.GONE;
@@ -115,7 +117,7 @@ public final class Packing {
         Tau age = isPlain ? author : readStamp(in);
         Stamps causes = isPlain ? Stamps.of(author) : readStamps(in);
         Stamps needs = !isPlain ? readStamps(in) : (head & HAS_NEEDS) != 0 ? causes : Stamps.NONE;
-        long taint = isPlain ? 0 : in.number();
+        Taint taint = isPlain ? Taint.NONE : Taint.read(in);
         Tau saw = isPlain ? Tau.NONE : readStamp(in);
         int known = in.integer();
         Route route = known > 0

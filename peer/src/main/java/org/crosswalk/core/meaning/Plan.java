@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +15,10 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Numbers;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;
@@ -25,15 +31,16 @@ import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** One peer's program: its kinds of item, and the rules that each drives. */
 public final class Plan {
-    public static final int HEADS = 64;
+    public static final int HEADS = Target.HEADS;
     /** The head of the claims that no mapping gives: open guards, bindings and placeholder parents. */
     public static final int SCOUT = 0;
 
     /** A guard's subject is in this column, or is the name of the parent that it refers to. */
-    record Scout(int peer, int column, Rel parent, int nameColumn) {}
+    record Scout(int peer, int column, @Nullable Rel parent, int nameColumn) {}
 
     /** The rules that one table drives, with those apart that a guard's constant picks. */
     private record Program(List<Join> always, Map<Join.Switch, Map<Value, List<Join>>> picked, List<Join> ofGhosts) {}
@@ -42,7 +49,7 @@ public final class Plan {
     /** Its edition's stamp, or 0; and the program before that, or null. */
     public final Tau since;
 
-    public final Plan earlier;
+    public final @Nullable Plan earlier;
     /** By number, also those that have ended. */
     public final List<Mapping> mappings;
 
@@ -88,7 +95,8 @@ public final class Plan {
         atlas = Atlas.of(network);
         oldNames = new OldNames(network, networkKey);
         since = network.edition() == null ? Tau.NONE : network.edition().stamp();
-        earlier = since.isNone() || !network.edition().earlier().peers().containsKey(name)
+        earlier = network.edition() == null
+                        || !network.edition().earlier().peers().containsKey(name)
                 ? null
                 : new Plan(network.edition().earlier(), name, networkKey, peerKey);
         mappings =
@@ -118,15 +126,13 @@ public final class Plan {
         bindings.trust(network.peer(name).trust(), peers);
         Arrays.fill(bindings.isRead, true);
         byBoundValue = bindings.listing("offered", Plan::offeredValues);
-        openGuards = add(-1, null, List.of(0), 1);
-        keyedEdits = add(-1, null, List.of(0, 1), 2);
+        openGuards = add(-1, hidden, List.of(0), 1);
+        keyedEdits = add(-1, hidden, List.of(0, 1), 2);
         keyedEdits.speaksHere = true;
         addRules(name);
-        rels.stream().filter(rel -> rel.table != null).forEach(this::addReadersIndexes);
+        rels.stream().filter(rel -> rel.hasRows).forEach(this::addReadersIndexes);
         rels.forEach(Rel::keepEarlierIndexes);
-        rels.stream()
-                .filter(rel -> rel.table != null && !rel.isBindings && !Boolean.getBoolean("crosswalk.wakeAll"))
-                .forEach(this::findInterests);
+        rels.stream().filter(rel -> rel.hasRows && !rel.isBindings).forEach(this::findInterests);
     }
 
     private void findInterests(Rel rel) {
@@ -205,12 +211,15 @@ public final class Plan {
     /** In any edition. */
     public boolean maySpeakHere(Rel rel, List<Value> key, State state) {
         return speaksHere(rel, key, state)
-                || state.txn.isBefore(since) && earlier != null && earlier.maySpeakHere(rel.earlier, key, state);
+                || (state.txn.isBefore(since)
+                        && earlier != null
+                        && earlier.maySpeakHere(requireNonNull(rel.earlier), key, state));
     }
 
     private Rel add(int id, Table table, List<Integer> key, int width) {
         rels.add(new Rel(
                 atlas,
+                oldNames,
                 self,
                 rels.size(),
                 id,
@@ -225,7 +234,7 @@ public final class Plan {
     }
 
     private void describe(Rel rel) {
-        rel.names = oldNames;
+
         rel.trust(network.peer(peers.get(self)).trust(), peers);
         rel.isParent = rels.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
@@ -240,8 +249,8 @@ public final class Plan {
             owners.add(rel);
             rel.byOldName = rel.listing("old name", rel::oldNameEntries);
         }
-        if (atlas.naming(rel.id) != null) {
-            rel.byName = rel.access(atlas.naming(rel.id));
+        if (atlas.naming(rel.id) instanceof List<Integer> naming) {
+            rel.byName = rel.access(naming);
             rel.byName.isWatched = true;
             rel.naming = rel.byName.columns();
             Arrays.stream(rel.naming).forEach(column -> rel.isRead[column] = true);
@@ -288,7 +297,7 @@ public final class Plan {
             int peer = peer(rule.mapping.target());
             fed.set(peer);
             for (Target target : rule.targets) {
-                target.complete(peer, head(target.id), atlas, byTable.get(target.table));
+                target.complete(peer, atlas, requireNonNull(byTable.get(target.table)));
                 rel(rule.body.get(rule.driver).table().name()).isEager |=
                         peer != self && atlas.recursion.paces(target.id);
                 Rel anchor = rel(rule.body.get(target.anchor).table().name());
@@ -386,7 +395,7 @@ public final class Plan {
 
     private void addJoin(Join join, Rel driver, boolean isLocal) {
         Program program = program(driver, isLocal);
-        circling.set(driver.index, circling.get(driver.index) || atlas.isCyclic(join.rule) && !join.rule.deduces);
+        circling.set(driver.index, circling.get(driver.index) || (atlas.isCyclic(join.rule) && !join.rule.deduces));
         (join.guard == null
                         ? program.always
                         : program.picked
@@ -452,15 +461,15 @@ public final class Plan {
                 || !program.always.isEmpty()
                 || !program.picked.isEmpty()
                 || !program.ofGhosts.isEmpty()
-                || rel.naming != null && Unknown.canBeBound(key.getFirst())) {
+                || (rel.naming != null && Unknown.canBeBound(key.getFirst()))) {
             return true;
         }
         for (Life life : rel.speaksHere ? state.lives(rel) : List.<Life>of()) {
             for (List<Cell> cells : Merge.of(rel, key, life).cells()) {
                 for (Cell cell : cells) {
                     if (Unknown.SHARED.is(cell.value())
-                            || Unknown.isNameless(cell.value())
-                                    && (rel.key.length < rel.width || !rel.sameRows.isEmpty())) {
+                            || (Unknown.isNameless(cell.value())
+                                    && (rel.key.length < rel.width || !rel.sameRows.isEmpty()))) {
                         return true;
                     }
                 }
@@ -489,11 +498,11 @@ public final class Plan {
     }
 
     public Rel rel(String table) {
-        return byName.get(table);
+        return requireNonNull(byName.get(table));
     }
 
     /** The table whose id a column refers to, at once or by way of others, if that id may be a placeholder. Else null. */
-    public Rel parentWithId(Rel child, int column) {
+    public @Nullable Rel parentWithId(Rel child, int column) {
         for (int hops = 0; hops < rels.size() && child.isReference[column]; hops++) {
             int position = column;
             Table.ForeignKey reference = child.table.foreignKeys().stream()
@@ -542,11 +551,10 @@ public final class Plan {
                             mapping,
                             mapping.head().get(h),
                             id(mapping.target(), mapping.head().get(h).table())));
-            Head main = Arrays.stream(all)
+            Arrays.stream(all)
                     .filter(head -> !head.gathered)
                     .max(Comparator.comparingInt(head -> head.body.size()))
-                    .orElse(null);
-            Arrays.stream(all).forEach(head -> head.main = main);
+                    .ifPresent(main -> Arrays.stream(all).forEach(head -> head.main = main));
             heads[m] = all;
         }
         return heads[m];

@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Taint;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.plan.OldNames;
@@ -16,6 +20,7 @@ import org.crosswalk.value.Tau;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /** A kind of item at this peer: a table, the bindings, or the open guards. */
 public final class Rel {
@@ -33,9 +38,9 @@ public final class Rel {
         /** For each column a function of its value that is listed instead, or null. */
         private List<Expression> functions = List.of();
         /** For an index that is not by columns. */
-        private Function<State, List<Value>> lister;
+        private @Nullable Function<State, List<Value>> lister;
 
-        private Access earlier;
+        private @Nullable Access earlier;
 
         public Access(Rel rel, int[] columns, int number) {
             this.rel = rel;
@@ -60,7 +65,7 @@ public final class Rel {
         }
 
         /** The one entry that follows from the key alone, or null. */
-        public List<Value> entryOf(List<Value> key) {
+        public @Nullable List<Value> entryOf(List<Value> key) {
             Value[] values = new Value[columns.length];
             for (int i = 0; i < values.length; i++) {
                 if (rel.keyPlace[columns[i]] < 0) {
@@ -131,8 +136,10 @@ public final class Rel {
     }
 
     public final int index;
-    /** Null for the open guards. */
+    /** The hidden kinds have one without a name. */
     public final Table table;
+    /** False for open guards and keyed edits, whose items are never merged or shown. */
+    public final boolean hasRows;
 
     public final int[] key;
     public final int width;
@@ -151,9 +158,10 @@ public final class Rel {
 
     public boolean isBindings;
     /** The UNIQUE columns that say who a row with an invented id is, or null. */
-    public int[] naming;
+    public int @Nullable [] naming;
 
-    public Access byName;
+    @Nullable
+    Access byName;
     /** Whether its items have rules that lead to this peer, and to others. */
     public boolean speaksHere, speaksAbroad;
 
@@ -163,23 +171,25 @@ public final class Rel {
     /** Its edition's stamp, and the same kind of item in the edition before, or null. */
     final Tau since;
 
-    public final Rel earlier;
+    public final @Nullable Rel earlier;
     final Atlas atlas;
+    final Authors authors;
     final int peer;
     /** The columns that rules read, and that those on a cycle read. */
     final boolean[] isRead, isCircling;
     /** The tables that its rules lead to. */
     int[] targets = {};
 
-    OldNames names;
+    private final OldNames names;
     /** The rows of earlier releases, by the lower halves of their names, which for one real value are the same at all peers. */
+    @Nullable
     Access byOldName;
 
     /** By column: the tables to which children take it as their own. */
     final int[][] inheritors;
 
     /** By the index of the reading table; null for this one, and for those that never speak abroad. */
-    Interest[] interests;
+    Interest @Nullable [] interests;
 
     /** In a table without a naming: the UNIQUE rules by which placeholders in two keys are found to be one. */
     final List<Access> sameRows = new ArrayList<>();
@@ -192,20 +202,33 @@ public final class Rel {
     private final List<Object> indexes;
 
     private final BitSet heeded;
-    private int[] ranks;
-    private long distrusted;
+    private int[] ranks = {};
+    private Taint distrusted = Taint.NONE;
     private final BitSet acceptedDeleters = new BitSet();
 
-    Rel(Atlas atlas, int peer, int index, int id, Table table, int[] key, int width, Tau since, Rel earlier) {
+    Rel(
+            Atlas atlas,
+            OldNames names,
+            int peer,
+            int index,
+            int id,
+            Table table,
+            int[] key,
+            int width,
+            Tau since,
+            @Nullable Rel earlier) {
         this.since = since;
+        this.names = names;
         heeded = atlas.heededAt(peer);
         this.earlier = earlier;
         indexes = new ArrayList<>(earlier == null ? List.of() : earlier.indexes);
         this.atlas = atlas;
+        authors = new Authors(atlas);
         this.peer = peer;
         this.index = index;
         this.id = id;
         this.table = table;
+        hasRows = id >= 0;
         this.key = key;
         this.width = width;
         keyPlace = new int[width];
@@ -288,12 +311,12 @@ public final class Rel {
                 && (naming != null
                         || life.isMoved()
                         || !life.patches.isEmpty()
-                        || life.statements.getFirst().claim().birth().isNone()
+                        || (life.statements.getFirst().claim().birth().isNone()
                                 && !life.statements.getFirst().claim().is(Claim.DEDUCED)
-                                && key.length < width
-                        || !life.marks.isEmpty()
+                                && key.length < width)
+                        || (!life.marks.isEmpty()
                                 && life.marks.stream()
-                                        .anyMatch(mark -> mark.cell().isCorrection()));
+                                        .anyMatch(mark -> mark.cell().isCorrection())));
     }
 
     /** Only to be asked before the first row is stored. It uses all the columns that are offered. */
@@ -329,7 +352,10 @@ public final class Rel {
 
     /** A late transaction still runs under an earlier edition. */
     void keepEarlierIndexes() {
-        for (Access old : earlier == null ? List.<Access>of() : earlier.accesses) {
+        if (earlier == null) {
+            return;
+        }
+        for (Access old : earlier.accesses) {
             Access same = old.lister == null
                     ? access(old.columns, old.functions, old.number < 0)
                     : accesses.stream()
@@ -350,7 +376,7 @@ public final class Rel {
     /** All that decides which rows its events make. */
     Object reading() {
         return Arrays.asList(
-                IntStream.range(0, ranks == null ? 0 : ranks.length)
+                IntStream.range(0, ranks.length)
                         .filter(peer -> ranks[peer] != 0)
                         .mapToObj(peer -> List.of(peer, ranks[peer]))
                         .toList(),
@@ -373,25 +399,29 @@ public final class Rel {
         int[] all = peers.stream()
                 .mapToInt(origin -> trust.rank(table.name(), origin))
                 .toArray();
-        for (int origin : earlier == null ? new int[0] : atlas.kept().toArray()) {
-            all[origin] = earlier.rank(Tau.stamp(2, origin));
-            distrusted |= earlier.distrusted & atlas.taint(origin);
+        if (earlier != null) {
+            for (int origin : atlas.kept().toArray()) {
+                all[origin] = earlier.rank(Tau.stamp(2, origin));
+                distrusted = earlier.distrusted.has(origin) ? distrusted.with(atlas.taint(origin)) : distrusted;
+            }
         }
-        ranks = Arrays.stream(all).anyMatch(rank -> rank != 0) ? all : null;
+        ranks = Arrays.stream(all).anyMatch(rank -> rank != 0) ? all : new int[0];
         for (int origin = 0; origin < all.length; origin++) {
-            distrusted |= trust.distrusts(table.name(), peers.get(origin)) ? atlas.taint(origin) : 0;
+            distrusted = trust.distrusts(table.name(), peers.get(origin))
+                    ? distrusted.with(atlas.taint(origin))
+                    : distrusted;
             acceptedDeleters.set(origin, trust.acceptsDeletes(table.name(), peers.get(origin)));
         }
     }
 
     public int rank(Tau author) {
-        return ranks == null
+        return ranks.length == 0
                 ? 0
                 : author.isNone() ? Integer.MIN_VALUE : author.origin() < ranks.length ? ranks[author.origin()] : 0;
     }
 
     boolean trusts(Cell cell) {
-        return (cell.taint() & distrusted) == 0;
+        return !cell.taint().meets(distrusted);
     }
 
     /** Whether anybody further on may accept the deletes of this transaction's origin. */
@@ -435,5 +465,10 @@ public final class Rel {
 
     public static long hash(byte[] bytes) {
         return HASH.hashBytesToLong(bytes);
+    }
+
+    /** Only for a table with a {@link #naming}. */
+    public Access byName() {
+        return requireNonNull(byName);
     }
 }

@@ -1,7 +1,10 @@
 package org.crosswalk.core.meaning;
 
+import static org.crosswalk.core.program.Places.TABLE_SHIFT;
+
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.crosswalk.core.program.Places;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
@@ -13,8 +16,6 @@ public final class Route {
     private static final int OLD = 1;
     /** The place was only read beside it. */
     private static final int BESIDE = 2;
-
-    private static final int TABLE_SHIFT = 13;
 
     /** Its last hop was into a home. */
     final boolean isReturned;
@@ -32,7 +33,7 @@ public final class Route {
 
     /** Column -1 is the table itself. */
     public static int place(int table, int column) {
-        return table << TABLE_SHIFT | column + 1 << 2;
+        return Places.of(table, column);
     }
 
     static int beside(int place) {
@@ -210,10 +211,10 @@ public final class Route {
     @Override
     public boolean equals(Object other) {
         return this == other
-                || other instanceof Route route
+                || (other instanceof Route route
                         && isReturned == route.isReturned
                         && isCopy == route.isCopy
-                        && Arrays.equals(steps, route.steps);
+                        && Arrays.equals(steps, route.steps));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
@@ -69,8 +70,8 @@ public record Said(
         for (Given given : next.differingFrom(this)) {
             Given was = old.isEmpty() ? null : old.remove(given.identity());
             if (was == null
-                    || was.claim().exists()
-                            && was.claim().flags() != given.claim().flags()
+                    || (was.claim().exists()
+                            && was.claim().flags() != given.claim().flags())
                     || !was.claim().root().equals(given.claim().root())) {
                 sink.accept(given, State.START, given.claim());
             } else if (!was.claim().equals(given.claim())) {

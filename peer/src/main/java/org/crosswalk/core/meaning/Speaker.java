@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The second step function: what one item's rules give, from the items of its peer and from what it gave at the end of the last
@@ -17,7 +20,7 @@ import org.crosswalk.value.Value;
  */
 public final class Speaker {
     /** An item that takes back claims more often than this in one transaction stays as it is, and reports a stopped chase. */
-    private static final int MOST_FLIPS = Integer.getInteger("crosswalk.flips", 8);
+    private static final int MOST_FLIPS = 8;
 
     private static final int MOST_EARLIER = 4;
     private static final int MOST_TURNS = 3;
@@ -30,33 +33,33 @@ public final class Speaker {
     public int alarm;
 
     final Plan plan;
-    final Plan latest;
+
     final Tables tables;
     final Rel rel;
     final List<Value> key;
     final Tau txn;
     /** What it remembers, and whether it has had to ask that. */
-    List<Given> memory;
+    List<Given> memory = List.of();
 
     boolean hasRecalled;
     /** What it said in the round before. */
-    List<Given> lastRound;
+    List<Given> lastRound = List.of();
     /** In the pass that sends deletes on, over the rows as they were before the transaction. */
     boolean isErasing;
 
     private final boolean isLocal;
-    private List<Given> claims;
+    private List<Given> claims = List.of();
     private final Map<Object, Integer> places = new HashMap<>();
     private final List<Given> names = new ArrayList<>();
     private final List<Given> erasures = new ArrayList<>();
-    private List<Said.Told> told;
-    private List<Given> frozen;
+    private List<Said.Told> told = List.of();
+    private List<Given> frozen = List.of();
     private int stoppedAt = -1;
 
     /** An item has two speakers: one for the rules that lead to its own peer, and one for the rest. */
     public Speaker(Plan plan, World world, Rel rel, List<Value> key, boolean isLocal, Tau txn) {
         this.plan = plan.at(txn);
-        latest = plan;
+
         this.rel = rel.at(txn);
         this.key = key;
         this.isLocal = isLocal;
@@ -117,7 +120,7 @@ public final class Speaker {
             int due = Math.min(lag - Tau.ROUNDS + given.claim().depth(), plan.atlas.lastRound);
             if (due <= round
                     || !isDeduced(given)
-                    || standing.get(Deduction.fact(given)) instanceof Given was && !isDeeper(given, was)) {
+                    || (standing.get(Deduction.fact(given)) instanceof Given was && !isDeeper(given, was))) {
                 ripe.add(given);
             } else {
                 alarm = alarm == 0 ? due : Math.min(alarm, due);
@@ -135,7 +138,7 @@ public final class Speaker {
     }
 
     private Said bounded(Said wanted, Said last) {
-        if (last.claims().isEmpty() && last.flips() < MOST_FLIPS
+        if ((last.claims().isEmpty() && last.flips() < MOST_FLIPS)
                 || wanted.claims().equals(last.claims())) {
             return flipped(wanted, last.flips());
         }
@@ -150,7 +153,7 @@ public final class Speaker {
         // From here on its claims can only deepen or end.
         List<Given> kept = last.claims().stream()
                 .filter(was -> canFlip(was) && next.containsKey(place(was)))
-                .map(was -> isDeeper(next.get(place(was)), was) ? next.get(place(was)) : was)
+                .map(was -> next.get(place(was)) instanceof Given is && isDeeper(is, was) ? is : was)
                 .distinct()
                 .toList();
         kept = both(wanted.claims().stream().filter(given -> !canFlip(given)).toList(), kept);
@@ -251,13 +254,15 @@ public final class Speaker {
         if (isLocal) {
             new Directory(this).speak(row);
         } else {
-            scout(row);
+            if (row != null) {
+                scout(row);
+            }
             tellBindings();
         }
     }
 
     /** Returns its live row, or null. */
-    private Image speakFor(Tables now) {
+    private @Nullable Image speakFor(Tables now) {
         if (rel.isBindings) {
             return null;
         }
@@ -266,12 +271,14 @@ public final class Speaker {
         Image row = lives.isEmpty() || !lives.getFirst().isLive() ? null : merged;
         boolean mayLinger = merged == null && rel.isParent && !lives.isEmpty() && !lives.getFirst().isDeleted;
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
-        for (Join join : driver == null ? List.<Join>of() : plan.joins(driver, isLocal, now)) {
-            for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
-                    ? List.<Match>of()
-                    : Match.all(join, driver, now, null)) {
-                for (Target target : join.rule.targets) {
-                    Claimant.give(this, now, target, match, null);
+        if (driver != null) {
+            for (Join join : plan.joins(driver, isLocal, now)) {
+                for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
+                        ? List.<Match>of()
+                        : Match.all(join, driver, now, null)) {
+                    for (Target target : join.rule.targets) {
+                        Claimant.give(this, now, target, match, null);
+                    }
                 }
             }
         }
@@ -334,7 +341,7 @@ public final class Speaker {
     }
 
     /** Own guards are read as they are now. Other rows only lose what has been undone. */
-    private Match updated(Tables now, Tables then, Match match, Target target, Life ghost) {
+    private @Nullable Match updated(Tables now, Tables then, Match match, Target target, Life ghost) {
         int start = match.join().start;
         Image[] rows = match.rows().clone();
         for (int atom = 0; atom < rows.length; atom++) {
@@ -342,7 +349,7 @@ public final class Speaker {
             if (target.isGuard[atom]
                     && rows[atom].own() != null
                     && (current == null
-                            || !current.life().isLive() && !current.life().left.equals(ghost.left))) {
+                            || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
                 return null;
             } else if (current != null) {
                 rows[atom] = then.resolved(lessUndone(rows[atom], current));
@@ -379,7 +386,7 @@ public final class Speaker {
 
     /** Tells a guarded mapping's target of each subject for which the guard is open. */
     private void scout(Image row) {
-        for (Plan.Scout scout : row == null ? List.<Plan.Scout>of() : plan.scouts(rel, key)) {
+        for (Plan.Scout scout : plan.scouts(rel, key)) {
             Value subject = row.values()[scout.column()];
             if (scout.parent() != null) {
                 List<Image> parents = tables.find(scout.parent().byKey, List.of(subject));
@@ -411,8 +418,8 @@ public final class Speaker {
                         .forEach(old -> tell(one.peer(), old));
             }
             int place = Route.place(plan.atlas.idOfBindings(one.peer()), Binding.OFFER);
-            List<Cell> offers = plan
-                    .atlas
+            List<Cell> offers = rel
+                    .authors
                     .front(tables.world.about(one.placeholder(), () -> tables.binding.offers(one.placeholder())))
                     .stream()
                     .filter(offer -> !offer.route().wasIn(place))
@@ -458,7 +465,7 @@ public final class Speaker {
         Cell[] cells = first.cells().clone();
         for (int c = 0; c < cells.length; c++) {
             Cell other = given.claim().cell(c);
-            cells[c] = cells[c] == null || other != null && other.age().isAfter(cells[c].age()) ? other : cells[c];
+            cells[c] = cells[c] == null || (other != null && other.age().isAfter(cells[c].age())) ? other : cells[c];
         }
         Claim both = (given.claim().depth() < first.depth() ? given.claim() : first).withCells(cells);
         claims.set(
@@ -473,10 +480,10 @@ public final class Speaker {
         if (known == null) {
             claims.add(given);
         } else if (isDeeper(claims.get(known), given)
-                || !isDeeper(given, claims.get(known))
+                || (!isDeeper(given, claims.get(known))
                         && given.claim()
                                 .member()
-                                .isBefore(claims.get(known).claim().member())) {
+                                .isBefore(claims.get(known).claim().member()))) {
             claims.set(known, given);
         }
     }

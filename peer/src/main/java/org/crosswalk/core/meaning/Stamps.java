@@ -94,7 +94,7 @@ public final class Stamps {
 
     @Override
     public boolean equals(Object other) {
-        return this == other || other instanceof Stamps stamps && Arrays.equals(sorted, stamps.sorted);
+        return this == other || (other instanceof Stamps stamps && Arrays.equals(sorted, stamps.sorted));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sequential meaning of one key as it is spelled: {@link #next} is f(previous value, input). It knows nothing of arrival, waves or
@@ -30,7 +31,7 @@ public final class State {
     /** The source of this peer's own edits. */
     public static final long OWN = 0;
     /** A row hears who repeats a claim only while fewer than so many do. */
-    public static final int MOST_MEMBERS = Integer.getInteger("crosswalk.members", 16);
+    public static final int MOST_MEMBERS = 16;
 
     private static final int MOST_MARKS = 4;
 
@@ -49,13 +50,14 @@ public final class State {
     List<Life> settled = List.of();
 
     /** Its lives as each edition reads them. */
-    private record Reading(Rel rel, List<Life> lives, Reading other) {}
+    private record Reading(
+            Rel rel, List<Life> lives, @Nullable Reading other) {}
 
-    private Reading readings;
+    private @Nullable Reading readings;
 
     public static int compare(int kind, Claim body, int otherKind, Claim other) {
         int order = kind != otherKind ? kind - otherKind : body.member().compareTo(other.member());
-        return order != 0 || body.member().isNone() && kind < UNDO
+        return order != 0 || (body.member().isNone() && kind < UNDO)
                 ? order
                 : Integer.compare(body.hashCode(), other.hashCode());
     }
@@ -105,14 +107,14 @@ public final class State {
     }
 
     /** A delete at the origin ends every copy, also one whose sender is away. */
-    private void end(Rel rel, Statement old, Claim body) {
+    private void end(Rel rel, @Nullable Statement old, Claim body) {
         boolean buries = body.exists() && body.birth().isSome();
         inputs = minus(
                 inputs,
                 input -> input == old
-                        || buries
+                        || (buries
                                 && isCopyOf(input.claim(), body.birth())
-                                && input.claim().root().equals(body.root()));
+                                && input.claim().root().equals(body.root())));
         if (buries && old != null && !marks.isEmpty()) {
             marks = minus(
                     marks,
@@ -150,7 +152,7 @@ public final class State {
     }
 
     /** Repeating is no news, unless something else has been said since. */
-    private void start(Statement old, long source, Claim body) {
+    private void start(@Nullable Statement old, long source, Claim body) {
         if (old == null || body.member().isNone()) {
             replace(old, Statement.of(source, body));
             return;
@@ -164,21 +166,21 @@ public final class State {
         replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
     }
 
-    private void change(Statement old, long source, Claim body) {
+    private void change(@Nullable Statement old, long source, Claim body) {
         if (old != null ? old.claim().birth().equals(body.birth()) : body.is(Claim.OF_PATCH)) {
             replace(old, Statement.of(source, (old == null ? Claim.NOTHING : old.claim()).with(body)));
         }
     }
 
     /** The last member that is known stands in for those that are not. */
-    private void leave(Statement old, Tau member) {
+    private void leave(@Nullable Statement old, Tau member) {
         if (old != null && old.members().size() > 1) {
             Stamps rest = old.members().only(other -> !other.equals(member));
             replace(old, old.with(rest, Tau.min(old.claim().member(), rest.last())));
         }
     }
 
-    private void replace(Statement old, Statement by) {
+    private void replace(@Nullable Statement old, Statement by) {
         inputs = plus(old == null ? inputs : minus(inputs, input -> input == old), by);
     }
 
@@ -191,7 +193,7 @@ public final class State {
     private void erase(Rel rel, boolean isOwn, Claim body) {
         int column = body.cells().length - 1;
         Life life = lifeOf(isOwn ? meant(body) : body.birth());
-        if (life == null || !isOwn && txn.origin() == rel.peer) {
+        if (life == null || (!isOwn && txn.origin() == rel.peer)) {
             return;
         }
         if (isOwn || rel.acceptsDeletesOf(txn)) {
@@ -224,7 +226,7 @@ public final class State {
                 if (!mark.birth().equals(birth)
                         || mark.column() != c
                         || mark.stamp().isAfter(cell.causes().last())
-                        || mark.cell().kind() == Cell.Kind.NULL && cell.kind() != Cell.Kind.NULL) {
+                        || (mark.cell().kind() == Cell.Kind.NULL && cell.kind() != Cell.Kind.NULL)) {
                     kept.add(mark);
                 } else if (mark.cell().isCorrection()
                         && cell.saw().isAfter(mark.stamp())
@@ -256,7 +258,7 @@ public final class State {
         return edit.birth();
     }
 
-    private Life lifeOf(Tau birth) {
+    private @Nullable Life lifeOf(Tau birth) {
         for (Life life : settled) {
             if (life.births.has(birth)) {
                 return life;
@@ -273,7 +275,7 @@ public final class State {
         return isStated(birth) || marks.stream().anyMatch(mark -> mark.birth().equals(birth));
     }
 
-    public Statement statementOf(long source) {
+    public @Nullable Statement statementOf(long source) {
         for (int i = 0; i < inputs.size(); i++) {
             if (inputs.get(i).source() == source) {
                 return inputs.get(i);
@@ -292,13 +294,14 @@ public final class State {
         return this == EMPTY ? List.of() : (readings = new Reading(rel, Lives.of(this, rel), readings)).lives;
     }
 
-    public Life live(Rel rel) {
+    public @Nullable Life live(Rel rel) {
         return lives(rel).isEmpty() || !lives(rel).getFirst().isLive()
                 ? null
                 : lives(rel).getFirst();
     }
 
     /** A claim that only says what this key's placeholder names, or null. */
+    @Nullable
     Claim name() {
         Claim found = null;
         for (int i = 0; i < inputs.size(); i++) {
@@ -337,7 +340,7 @@ public final class State {
     boolean looksLike(State other, Rel rel, boolean[] isRead) {
         if (lives(rel).size() != other.lives(rel).size()
                 || !passing.equals(other.passing)
-                || lives(rel).isEmpty() && !Objects.equals(name(), other.name())) {
+                || (lives(rel).isEmpty() && !Objects.equals(name(), other.name()))) {
             return false;
         }
         for (int i = 0; i < lives(rel).size(); i++) {
@@ -348,57 +351,8 @@ public final class State {
         return true;
     }
 
-    /** For the probe: roughly what a rule can tell. */
-    public String difference(State other, Rel rel) {
-        Life one = live(rel);
-        Life two = other.live(rel);
-        if (one == null || two == null || rel.isBindings || rel.table == null) {
-            return one == two ? "ghost" : one == null ? "ends" : "begins";
-        }
-        return (!one.birth.equals(two.birth)
-                        ? "birth"
-                        : !one.since.equals(two.since)
-                                ? "since"
-                                : one.statements.size() > two.statements.size()
-                                        ? "more statements"
-                                        : one.statements.size() < two.statements.size()
-                                                ? "fewer statements"
-                                                : !one.marks.equals(two.marks)
-                                                        ? "marks"
-                                                        : !one.patches.equals(two.patches)
-                                                                ? "patches"
-                                                                : one.statements.stream()
-                                                                                .map(Statement::claim)
-                                                                                .toList()
-                                                                                .equals(two.statements.stream()
-                                                                                        .map(Statement::claim)
-                                                                                        .toList())
-                                                                        ? "members"
-                                                                        : "claims")
-                + (one.isDisputed(rel) ? ", disputed" : "")
-                + (java.util.Arrays.equals(
-                                Merge.of(
-                                                rel,
-                                                List.of(new Image.Piece(
-                                                        java.util.Collections.nCopies(
-                                                                rel.key.length, org.crosswalk.value.Value.NULL),
-                                                        one)),
-                                                1)
-                                        .values(),
-                                Merge.of(
-                                                rel,
-                                                List.of(new Image.Piece(
-                                                        java.util.Collections.nCopies(
-                                                                rel.key.length, org.crosswalk.value.Value.NULL),
-                                                        two)),
-                                                1)
-                                        .values())
-                        ? ""
-                        : ", VALUES");
-    }
-
     /** For comparing two runs: all of its lives, or null if it has none. */
-    public Object describe(Rel rel) {
+    public @Nullable Object describe(Rel rel) {
         List<Object> all = new ArrayList<>();
         for (Life life : lives(rel)) {
             if (!rel.isBindings || !life.patches.isEmpty() || !life.marks.isEmpty()) {

@@ -15,8 +15,8 @@ import org.crosswalk.value.Tau;
 public record Statement(long source, Claim said, Claim claim, Stamps members) {
     /** Nothing may depend on the order of sources, which differs from run to run. */
     static final Comparator<Statement> ORDER = (one, other) -> {
-        int order = Long.bitCount(one.claim.support().taint())
-                - Long.bitCount(other.claim.support().taint());
+        int order = one.claim.support().taint().size()
+                - other.claim.support().taint().size();
         order = order != 0 ? order : one.claim.depth() - other.claim.depth();
         order = order != 0
                 ? order
@@ -52,11 +52,11 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
     boolean disagreesWith(Claim other, Tau since) {
         for (int c = 0; c < claim.cells().length; c++) {
             Cell theirs = other.cell(c);
-            if (claim.cell(c) != null
+            if (claim.cell(c) instanceof Cell mine
                     && theirs != null
                     && !theirs.isCorrection()
                     && theirs.age().isAtLeast(since)
-                    && !theirs.value().equals(claim.cell(c).value())) {
+                    && !theirs.value().equals(mine.value())) {
                 return true;
             }
         }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's rows as a pure function of its items: keys that stand for the same are one row. It is made anew for each moment. */
 public final class Tables {
@@ -66,10 +67,11 @@ public final class Tables {
     }
 
     /** The live row with this key, however it is spelled; or null. */
-    public Image row(Rel rel, List<Value> key) {
+    public @Nullable Image row(Rel rel, List<Value> key) {
         return row(rel, key, false);
     }
 
+    @Nullable
     Image row(Rel rel, List<Value> key, boolean isReadersOwn) {
         List<List<Value>> spellings = spellings(rel, rel.key, key);
         if (spellings.size() == 1) {
@@ -82,7 +84,7 @@ public final class Tables {
         List<Image.Piece> ghosts = new ArrayList<>();
         for (List<Value> spelling : spellings) {
             for (Life life : (isReadersOwn ? world.sibling(rel, spelling) : world.state(rel, spelling)).lives(rel)) {
-                if (life.isLive() || spellings.size() > 1 && rel.naming == null) {
+                if (life.isLive() || (spellings.size() > 1 && rel.naming == null)) {
                     (life.isLive() ? parts : ghosts).add(new Image.Piece(spelling, life));
                 }
             }
@@ -110,9 +112,9 @@ public final class Tables {
             Life life = parts.get(p).life();
             for (Image.Piece ghost : p < present || rel.naming != null ? ghosts : List.<Image.Piece>of()) {
                 Life old = ghost.life();
-                boolean isSame = old.left.isAfter(life.since) && old.since.isBefore(life.left)
+                boolean isSame = (old.left.isAfter(life.since) && old.since.isBefore(life.left))
                         || old.births.has(life.birth)
-                        || old.left.equals(life.since) && rel.naming != null;
+                        || (old.left.equals(life.since) && rel.naming != null);
                 if (isSame && !old.isDeleted && !ghost.key().equals(parts.get(p).key()) && !contains(parts, ghost)) {
                     parts.add(ghost);
                 }
@@ -132,7 +134,7 @@ public final class Tables {
     }
 
     /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */
-    Image.Piece predecessor(Rel rel, Image.Piece moved) {
+    Image.@Nullable Piece predecessor(Rel rel, Image.Piece moved) {
         Image.Piece best = null;
         long most = -1;
         for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
@@ -195,7 +197,7 @@ public final class Tables {
         return state.strays(rel).stream()
                 .filter(mark -> state.lives(rel).stream()
                         .noneMatch(life -> life.births.has(mark.birth())
-                                && (mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life)
+                                && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
                                         || hasHeir(rel, new Image.Piece(key, life)))))
                 .toList();
     }
@@ -215,12 +217,12 @@ public final class Tables {
                         ? ghost.key()
                         : List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left)));
         return keys.stream()
-                .anyMatch(key -> row(rel, key) instanceof Image row && contains(row.parts(), ghost)
-                        || !key.equals(ghost.key())
+                .anyMatch(key -> (row(rel, key) instanceof Image row && contains(row.parts(), ghost))
+                        || (!key.equals(ghost.key())
                                 && ghosts(rel, key).stream()
                                         .anyMatch(later -> later.life().isDead
                                                 && later.life().left.isAfter(ghost.life().left)
-                                                && contains(ghost(rel, later).parts(), ghost)));
+                                                && contains(ghost(rel, later).parts(), ghost))));
     }
 
     Image resolved(Image row) {
@@ -264,6 +266,7 @@ public final class Tables {
     }
 
     /** What has become of a row of another moment: it is live, or a ghost, or forgotten, which gives null. */
+    @Nullable
     Image current(Image row) {
         Image.Piece part = row.parts().getFirst();
         for (Life life : world.state(row.rel(), part.key()).lives(row.rel())) {
@@ -321,6 +324,7 @@ public final class Tables {
     }
 
     /** The parent with these values that lost its support last, unless it was deleted here; or null. */
+    @Nullable
     Image lingering(Rel.Access access, List<Value> values) {
         Image latest = null;
         for (List<Value> key : access.isKey() ? List.of(values) : keys(access, values)) {
@@ -332,8 +336,8 @@ public final class Tables {
                     && ghost.at(access.columns()).equals(values)
                     && (latest == null
                             || ghost.life().left.isAfter(latest.life().left)
-                            || ghost.life().left.equals(latest.life().left)
-                                    && ghost.life().birth.isBefore(latest.life().birth))) {
+                            || (ghost.life().left.equals(latest.life().left)
+                                    && ghost.life().birth.isBefore(latest.life().birth)))) {
                 latest = ghost;
             }
         }

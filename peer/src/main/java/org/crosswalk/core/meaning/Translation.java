@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Inventions;
+import org.crosswalk.core.program.Recursion;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Taint;
+import org.crosswalk.core.program.Target;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Table;
 import org.crosswalk.store.Encoder;
@@ -15,14 +24,12 @@ import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Computes a head's terms for one match, and tells whose each value is, and whether it is an echo. */
 final class Translation {
     /** A term's value, and the input that it belongs to. An echo is no news where it goes. */
     record Result(Cell cell, Cell cause, boolean isEcho) {}
-
-    /** To measure what the old names of ids without UNIQUE values are good for. */
-    private static final boolean HAS_NEW_IDS = Boolean.getBoolean("crosswalk.newIds");
 
     /** What the placeholders that it has invented are names of. */
     final List<Given> names = new ArrayList<>();
@@ -35,8 +42,8 @@ final class Translation {
     private final Target target;
     private final Match match;
     private final Image.Witness witness;
-    private Result[] identities;
-    private Value[] inventions;
+    private Result @Nullable [] identities;
+    private Value @Nullable [] inventions;
 
     Translation(Speaker speaker, Tables tables, Target target, Match match, Image.Witness witness) {
         this.speaker = speaker;
@@ -57,9 +64,10 @@ final class Translation {
     }
 
     List<Value> subject() {
-        Value[] subject = new Value[target.head.subjectPlace() < 0 ? 0 : target.head.key.size()];
+        Head head = speaker.plan.head(target.id);
+        Value[] subject = new Value[head.subjectPlace() < 0 ? 0 : head.key.size()];
         for (int i = 0; i < subject.length; i++) {
-            Expression term = target.head.terms.get(target.head.key.get(i));
+            Expression term = head.terms.get(head.key.get(i));
             subject[i] = rule.isInvented(term) ? Value.NULL : Match.compute(term, match.slots());
         }
         return List.of(subject);
@@ -116,12 +124,12 @@ final class Translation {
         if (formula.takesLosers()
                 && results.getFirst().cell.kind() != Cell.Kind.NULL
                 && read(formula.operands().getFirst()).size() > 1) {
-            List<Cell> front = speaker.plan.atlas.front(read(formula.operands().getFirst()));
+            List<Cell> front = speaker.rel.authors.front(read(formula.operands().getFirst()));
             for (Cell loser : front.subList(1, front.size())) {
                 Map<Spot, Cell> instead = Map.of(formula.operands().getFirst(), loser);
                 boolean isPast = loser.kind() == Cell.Kind.REPLACED
                         && front.getFirst().age().isBefore(rule.changed)
-                        && front.getFirst().taint() == 0;
+                        && front.getFirst().taint().isEmpty();
                 if (!isPast && Boolean.TRUE.equals(match.passes(slots(instead)))) {
                     results = State.plus(results, of(formula, instead));
                 }
@@ -176,9 +184,9 @@ final class Translation {
     /** A term's value belongs to the latest edit among its inputs, and is an echo if that has been where it goes. */
     private Result of(Target.Formula formula, Map<Spot, Cell> losers) {
         int place = formula.place();
-        Spot from = null;
+        Spot from = formula.owners().getFirst();
         for (Spot spot : formula.owners()) {
-            from = from == null || isLater(input(spot, losers), input(from, losers), place) ? spot : from;
+            from = isLater(input(spot, losers), input(from, losers), place) ? spot : from;
         }
         Cell input = input(from, losers);
         boolean isGathered = target.isGathered(from);
@@ -192,11 +200,11 @@ final class Translation {
                                 .visited(
                                         place,
                                         isGathered
-                                                || input.route().isCopy
+                                                || (input.route().isCopy
                                                         && (target.combines
                                                                 || formula.owners()
                                                                                 .size()
-                                                                        > 1)));
+                                                                        > 1))));
         Cell cause = result.cell;
         boolean isEcho = result.isEcho;
         Route route = extend(cause.route(), isGathered).plus(place);
@@ -215,10 +223,10 @@ final class Translation {
             }
         }
         Stamps needs = cause.needs();
-        long taint = cause.taint();
+        Taint taint = cause.taint();
         for (Spot spot : formula.reads()) {
             needs = needs.with(input(spot, losers).needs());
-            taint |= input(spot, losers).taint();
+            taint = taint.with(input(spot, losers).taint());
         }
         Value value = value(target.atom, formula.column(), instead);
         route = route.flagged(isReturn, route.isCopy || cause.route().visited(place, true));
@@ -243,7 +251,7 @@ final class Translation {
         if (value instanceof Value.Null) {
             return Cell.Kind.NULL;
         }
-        return Unknown.BLANK.is(value) || Unknown.isNameless(value) && cause.isInsert()
+        return Unknown.BLANK.is(value) || (Unknown.isNameless(value) && cause.isInsert())
                 ? Cell.Kind.PLACEHOLDER
                 : isEntered(cause) ? cause.kind() : Cell.Kind.DEFAULT;
     }
@@ -279,7 +287,7 @@ final class Translation {
     }
 
     /** The latest of the cells that chose this atom's row, or null if it is no look-up. */
-    private Cell choice(int atom, Map<Spot, Cell> losers, int place) {
+    private @Nullable Cell choice(int atom, Map<Spot, Cell> losers, int place) {
         Cell latest = null;
         for (Spot spot : target.choosers.get(atom)) {
             Cell cell = input(spot, losers);
@@ -309,10 +317,10 @@ final class Translation {
                 && choice.isInsert()
                 && stated.isReal()
                 && (hasBeenThere || answer.isInsert());
-        boolean isEcho = choice.route().visited(place, false) && !isName
+        boolean isEcho = (choice.route().visited(place, false) && !isName)
                 || isCopyOf(answer, place)
                 || keepsItsOwn
-                || hasBeenThere && stated.isReal() && stated.equals(answer.value());
+                || (hasBeenThere && stated.isReal() && stated.equals(answer.value()));
         Cell edit = isMoved ? choice : answer;
         Cell.Verb verb = isReturn && !isHomesChoice && choice.isCorrection() ? Cell.Verb.CORRECTION : edit.verb();
         return new Result(
@@ -340,7 +348,7 @@ final class Translation {
             Cell said = parent.claim().cell(spot.column());
             Stamps members = parent.statement().members();
             if (said == null || !said.route().touches(target.table)) {
-                continue;
+
             } else if (members.size() == 0
                     ? parent.claim().birth().equals(child)
                     : parent.part().life().isDisputed(match.rows()[spot.atom()].rel())
@@ -368,7 +376,7 @@ final class Translation {
 
     /** Placeholders travel as they are spelled. What they stand for follows by itself. */
     private Value value(Atom atom, int column, Map<Spot, Cell> instead) {
-        Expression term = Head.term(atom, column);
+        Expression term = Atoms.term(atom, column);
         Table.Column declared = atom.table().columns().get(column);
         if (term == null) {
             return declared.defaultValue();
@@ -392,7 +400,7 @@ final class Translation {
 
     /** An id with UNIQUE values is their code. If they may be NULL and the row is a copy, it stands for its source row instead. */
     private Value name(int slot) {
-        Target owner = rule.targetOf(rule.owner(slot));
+        Target owner = rule.targetOf(rule.holder(slot));
         Cell[] cells = new Cell[owner.formulas.length];
         List<Value> code = new ArrayList<>(1);
         boolean hasNull = false;
@@ -410,7 +418,8 @@ final class Translation {
                         ? old
                         : Unknown.ID.of(identify(new Encoder().number(owner.table), owner.anchor));
         if (rule.naming(slot).equals(speaker.plan.atlas.naming(owner.table))) {
-            List<Value> subject = Collections.nCopies(owner.head.key.size(), Value.NULL);
+            List<Value> subject =
+                    Collections.nCopies(speaker.plan.head(owner.id).key.size(), Value.NULL);
             names.add(new Given(
                     owner.peer, owner.id, List.of(id), subject, 0, 0, Claim.patch(Tau.NONE, Claim.NAME, cells)));
             // Where a code may be NULL, an earlier release gave each child a name of its own for the parent.
@@ -423,9 +432,8 @@ final class Translation {
     }
 
     /** What is invented for rows of an earlier release keeps the name that it had there. Null for any others. */
-    private Value oldName(int slot, Stream<Integer> atoms) {
-        if (HAS_NEW_IDS
-                || !atoms.allMatch(atom -> match.rows()[atom].life().birth.isOld())) {
+    private @Nullable Value oldName(int slot, Stream<Integer> atoms) {
+        if (!atoms.allMatch(atom -> match.rows()[atom].life().birth.isOld())) {
             return null;
         }
         Value name = speaker.plan.oldNames.ofVariable(
@@ -459,9 +467,10 @@ final class Translation {
             if (isShared) {
                 parts.tuple(shared);
             } else if (recursion.deduces(target.id)) {
-                rule.frontiers().get(slot).forEach(known -> parts.value(spelled(known)));
+                requireNonNull(rule.frontiers().get(slot)).forEach(known -> parts.value(spelled(known)));
             } else {
-                List<Integer> deciding = rule.deciding(rule.frontiers().get(slot));
+                List<Integer> deciding =
+                        rule.deciding(requireNonNull(rule.frontiers().get(slot)));
                 List<Integer> sources =
                         (deciding.isEmpty() ? rule.atoms() : deciding.stream().limit(1)).toList();
                 if (mayBeOld && oldName(slot, sources.stream()) instanceof Value old) {
@@ -501,7 +510,7 @@ final class Translation {
             int mark = speaker.plan.atlas.recursion.inventions.mark(rule, frontier.getKey());
             if (mark != Inventions.FINITE
                     && frontier.getValue().stream().anyMatch(slot -> Unknown.markOf(spelled(slot)) == mark)) {
-                return !rule.bound.containsAll(Head.slots(target.atom));
+                return !rule.bound.containsAll(Atoms.slots(target.atom));
             }
         }
         return false;

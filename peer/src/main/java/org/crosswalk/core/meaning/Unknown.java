@@ -28,7 +28,7 @@ public enum Unknown {
 
     Value of(Encoder parts) {
         long high = Rel.hash(parts.toBytes());
-        return new Value.Placeholder(high, Rel.hash(parts.octet(1).toBytes()) & ~mask | bits);
+        return new Value.Placeholder(high, (Rel.hash(parts.octet(1).toBytes()) & ~mask) | bits);
     }
 
     /** The placeholder of this kind and generation that has the other's name. */
@@ -56,7 +56,7 @@ public enum Unknown {
 
     /** It has no name, and so stands for whatever a key shows it to be. */
     static boolean isNameless(Value value) {
-        return SHARED.is(value) || ID.is(value) && markOf(value) != 0;
+        return SHARED.is(value) || (ID.is(value) && markOf(value) != 0);
     }
 
     /** What a code stands for while the directory says nothing else. */

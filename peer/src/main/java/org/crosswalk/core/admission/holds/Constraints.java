@@ -72,7 +72,7 @@ public final class Constraints {
     public Constraints(Plan plan, Rows rows, Visibility visibility) {
         this.rows = rows;
         this.visibility = visibility;
-        List<Rel> tables = plan.rels.stream().filter(rel -> rel.table != null).toList();
+        List<Rel> tables = plan.rels.stream().filter(rel -> rel.hasRows).toList();
         for (Rel rel : tables) {
             List<Columns> uniques = rel.table.uniques().stream()
                     .map(unique -> columns(rel, unique, 0))

@@ -190,7 +190,7 @@ public final class Holds {
         for (Rel rel : plan.rels) {
             List<Row> page;
             for (Key after = null;
-                    rel.table != null && !(page = rows.page(rel, after, 256)).isEmpty();
+                    rel.hasRows && !(page = rows.page(rel, after, 256)).isEmpty();
                     after = page.getLast().id) {
                 page.forEach(row -> lookAgain(row).isUntested = true);
                 refresh();

@@ -82,7 +82,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     @Override
     public long serialOf(Row row, Change change, long tally) {
-        if (row.rel.table == null) {
+        if (!row.rel.hasRows) {
             return slip(wave).serials.getLast();
         }
         Tau txn = change.txn;

@@ -54,7 +54,7 @@ final class Doubts {
         }
         int tag = relevance.tag(change);
         List<Cell> cells = new ArrayList<>(Arrays.asList(change.body.cells()));
-        cells.add(change.body.support());
+        cells.add(change.body.exists() ? change.body.support() : null);
         cells.stream()
                 .filter(Objects::nonNull)
                 .flatMapToInt(cell -> cell.route().tables())

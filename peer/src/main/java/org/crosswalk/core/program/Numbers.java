@@ -1,7 +1,8 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
+
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,18 +16,14 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** The numbers of all peers, tables and mappings that there have ever been. An edition only adds to them, so none shifts or is used again. */
 public final class Numbers {
-    /** An option that was measured: a dropped mapping has no end, but never was. */
-    public static final boolean DROPS_PAST = Boolean.getBoolean("crosswalk.dropsPast");
 
     /** Peers' numbers decide between equal clocks, and must do that as earlier releases did. */
     private static final Comparator<String> BY_OLD_ID =
             Comparator.comparingLong(name -> Integer.toUnsignedLong(Ids.of(name)));
-
-    /** To test large numbers: so many are left unused. */
-    private static final int FIRST_PEER = Integer.getInteger("crosswalk.firstPeer", 0);
 
     public enum Fate {
         IN_FORCE,
@@ -35,14 +32,14 @@ public final class Numbers {
     }
 
     /** A mapping as it was last written, with the editions that added it and that last changed its text. */
-    record Numbered(Mapping mapping, Tau added, Tau changed, Fate fate) {}
+    public record Numbered(Mapping mapping, Tau added, Tau changed, Fate fate) {}
 
-    final List<String> peers = new ArrayList<>();
+    public final List<String> peers = new ArrayList<>();
     /** Both have null for a peer's bindings. */
     final List<Table> tables = new ArrayList<>();
 
     final List<Peer> peerOfTable = new ArrayList<>();
-    final List<Numbered> mappings = new ArrayList<>();
+    public final List<Numbered> mappings = new ArrayList<>();
 
     private final Map<Object, Integer> numbers = new HashMap<>();
     private final Map<String, Fate> retired = new HashMap<>();
@@ -50,9 +47,9 @@ public final class Numbers {
     /** For two peers, the last edition that changed a mapping between them. They are in the order in which they first met. */
     private final Map<List<String>, Tau> links = new LinkedHashMap<>();
 
-    Numbers(Network network, Numbers earlier) {
-        Tau stamp = earlier == null ? Tau.NONE : network.edition().stamp();
-        Fate ending = earlier != null && network.edition().keepsRows() ? Fate.KEPT : Fate.DROPPED;
+    Numbers(Network network, @Nullable Numbers earlier) {
+        Tau stamp = network.edition() == null ? Tau.NONE : network.edition().stamp();
+        Fate ending = network.edition() != null && network.edition().keepsRows() ? Fate.KEPT : Fate.DROPPED;
         if (earlier != null) {
             peers.addAll(earlier.peers);
             tables.addAll(earlier.tables);
@@ -62,8 +59,6 @@ public final class Numbers {
             retired.putAll(earlier.retired);
             withoutAddress.addAll(earlier.withoutAddress);
             links.putAll(earlier.links);
-        } else {
-            peers.addAll(Collections.nCopies(FIRST_PEER, ""));
         }
         network.peers()
                 .values()
@@ -91,7 +86,7 @@ public final class Numbers {
         }
     }
 
-    private void number(Object name, Table table, Peer peer) {
+    private void number(Object name, @Nullable Table table, @Nullable Peer peer) {
         if (numbers.putIfAbsent(name, tables.size()) == null) {
             tables.add(null);
             peerOfTable.add(null);
@@ -107,7 +102,7 @@ public final class Numbers {
                 mapping.source(),
                 mapping.target(),
                 mapping.head().stream().map(atom -> atom.table().name()).toList());
-        if (!numbers.containsKey(name) || isVoid(numbers.get(name))) {
+        if (!numbers.containsKey(name)) {
             numbers.put(name, mappings.size());
             mappings.add(null);
         }
@@ -152,16 +147,12 @@ public final class Numbers {
         return found;
     }
 
-    boolean isVoid(int mapping) {
-        return DROPS_PAST && mappings.get(mapping).fate == Fate.DROPPED;
-    }
-
     public boolean isLaptop(String peer) {
         return withoutAddress.contains(peer) && linksOf(peer).size() == 1;
     }
 
     /** -1 for a name that there never was. */
-    int peer(String name) {
+    public int peer(String name) {
         return numbers.getOrDefault(name, -1);
     }
 
@@ -175,6 +166,6 @@ public final class Numbers {
     }
 
     int table(String peer, String table) {
-        return numbers.get(List.of(peer, table));
+        return requireNonNull(numbers.get(List.of(peer, table)));
     }
 }

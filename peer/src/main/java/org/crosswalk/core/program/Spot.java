@@ -1,7 +1,7 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
 
 /** A column of one of a mapping's body atoms, which go by their position. */
-record Spot(int atom, int column) {
+public record Spot(int atom, int column) {
     @Override
     public boolean equals(Object other) {
         return other instanceof Spot spot && atom == spot.atom && column == spot.column;

@@ -1,4 +1,6 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
+
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,9 +19,9 @@ import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Type;
 
 /** What can be told about one head atom from its mapping's text. */
-final class Target {
+public final class Target {
     /** What a body atom is to a head atom. */
-    enum Role {
+    public enum Role {
         /** The anchor, or one to one with it. */
         TWIN,
         /** A look-up whose row the head identifies, or that an id leads to. */
@@ -37,7 +39,7 @@ final class Target {
      * @param owners the inputs that its value can belong to. The cell that asks a scale counts in place of the answer
      * @param takesLosers it only converts one cell, and so carries the best value of each class
      */
-    record Formula(
+    public record Formula(
             int column,
             Expression term,
             int place,
@@ -46,58 +48,59 @@ final class Target {
             List<Spot> owners,
             boolean takesLosers) {}
 
-    final Rule rule;
+    /** A mapping has at most so many head atoms. */
+    public static final int HEADS = 64;
+
+    public final Rule rule;
     /** Its number on the wire. */
-    final int id;
+    public final int id;
 
-    final Atom atom;
-    final int table;
+    public final Atom atom;
+    public final int table;
     /** The body's variables that its key, and that all its terms, are made from. */
-    final Set<Integer> key, said;
+    public final Set<Integer> key, said;
     /** The body atom whose row this one is the translation of. */
-    final int anchor;
+    public final int anchor;
     /** Whether many anchors may give one row; and whether the row is a new combination, which no single atom decides. */
-    final boolean gathers, combines;
+    public final boolean gathers, combines;
 
-    final Role[] roles;
+    public final Role[] roles;
     /** The body atoms that only let the row through. */
-    final boolean[] isGuard;
+    public final boolean[] isGuard;
     /** Where each variable is read. */
-    final Spot[] spots;
+    public final Spot[] spots;
     /** For each body atom the cells that choose its row, also by way of other look-ups. */
-    final List<List<Spot>> choosers = new ArrayList<>();
+    public final List<List<Spot>> choosers = new ArrayList<>();
     /** The cells that constants and conditions test. */
-    final List<Spot> tested = new ArrayList<>();
+    public final List<Spot> tested = new ArrayList<>();
     /** The cells by which the children that bring the anchor refer to it. */
-    final List<Spot> references = new ArrayList<>();
+    public final List<Spot> references = new ArrayList<>();
     /** By column; null for one that is left out. */
-    final Formula[] formulas;
+    public final Formula[] formulas;
     /** The columns that say which row this is: those that name its id, or else its key. */
-    final List<Integer> identity;
+    public final List<Integer> identity;
 
     // The rest is set by Plan, for its own peer's mappings.
     /** The body atoms whose delete is a delete of this row. */
-    List<Integer> wholes;
+    public List<Integer> wholes = List.of();
     /** Many drivers may give the same claim, which the receiver then counts. */
-    boolean isCounted;
+    public boolean isCounted;
     /** The guards that its row may itself come to support. */
-    List<Integer> circularGuards;
+    public List<Integer> circularGuards = List.of();
     /** Its row stays itself when its key changes. A name that is computed may well be that of many anchors. */
-    boolean canMove;
-    /** Its claims are {@link Claim#MENTION}s. */
-    boolean mentions;
-    /** As delivery sees it. */
-    Head head;
+    public boolean canMove;
+    /** Its anchor only refers to the row, like an enrolment to its student. */
+    public boolean mentions;
 
     /** Its name may be NULL, and it is no shared parent. */
-    boolean standsForItsSource;
+    public boolean standsForItsSource;
     /** Its mapping selects its anchor's key. */
-    boolean keepsKeys;
+    public boolean keepsKeys;
 
     /** The taints that its receiver would drop. */
-    long distrusted;
+    public Taint distrusted = Taint.NONE;
 
-    int peer;
+    public int peer;
 
     private final Map<Integer, Set<Integer>> askers;
     private final List<Atom> body;
@@ -106,17 +109,17 @@ final class Target {
         this.rule = rule;
         this.table = table;
         body = rule.body;
-        id = (rule.number + 1) * Plan.HEADS + position;
+        id = (rule.number + 1) * HEADS + position;
         atom = rule.mapping.head().get(position);
         key = rule.ground(Rule.keyOf(atom));
-        said = rule.ground(Head.slots(atom));
+        said = rule.ground(Atoms.slots(atom));
         List<Integer> deciding = rule.deciding(key);
         List<Integer> twins =
                 deciding.stream().filter(rule.decided(key)::containsKey).toList();
         combines = deciding.isEmpty();
         gathers = twins.isEmpty() && !combines;
         anchor = twins.stream()
-                .min(Comparator.comparing((Integer twin) -> -valuesGivenBy(twin))
+                .min(Comparator.comparingInt((Integer twin) -> -valuesGivenBy(twin))
                         .thenComparing(twin -> !body.get(twin)
                                 .table()
                                 .name()
@@ -125,7 +128,7 @@ final class Target {
                                 == Rule.isReference(
                                         atom.table(), atom.table().key().getFirst())))
                 .orElse(combines ? 0 : deciding.getFirst());
-        askers = rule.decided(Head.slots(body.get(anchor)));
+        askers = rule.decided(Atoms.slots(body.get(anchor)));
         askers.remove(anchor);
         spots = new Spot[rule.mapping.variables().size()];
         Stream.of(Stream.of(anchor), askers.keySet().stream(), rule.atoms())
@@ -161,11 +164,11 @@ final class Target {
                 && rule.atoms()
                         .anyMatch(other -> rule.reach(other).contains(position)
                                 && !rule.reach(position).contains(other)
-                                && Head.slots(body.get(other)).containsAll(said));
+                                && Atoms.slots(body.get(other)).containsAll(said));
     }
 
     private int valuesGivenBy(int position) {
-        Set<Integer> values = Head.slots(body.get(position));
+        Set<Integer> values = Atoms.slots(body.get(position));
         values.removeAll(Rule.keyOf(body.get(position)));
         values.retainAll(said);
         values.removeAll(key);
@@ -197,10 +200,10 @@ final class Target {
                     ? Role.PARENT
                     : Role.SCALE;
         }
-        Set<Integer> compared = new TreeSet<>(Head.slots(other));
+        Set<Integer> compared = new TreeSet<>(Atoms.slots(other));
         rule.mapping.conditions().stream()
                 .map(Expression::slots)
-                .filter(slots -> !Collections.disjoint(slots, Head.slots(other)))
+                .filter(slots -> !Collections.disjoint(slots, Atoms.slots(other)))
                 .forEach(compared::addAll);
         compared.removeIf(slot ->
                 spots[slot].atom() != anchor || Rule.keyOf(body.get(anchor)).contains(slot));
@@ -214,7 +217,7 @@ final class Target {
     private List<Spot> findChoosers(int position) {
         return roles[position] != Role.PARENT && roles[position] != Role.SCALE
                 ? List.of()
-                : askers.get(position).stream()
+                : requireNonNull(askers.get(position)).stream()
                         .map(slot -> spots[slot])
                         .flatMap(spot -> Stream.concat(findChoosers(spot.atom()).stream(), Stream.of(spot)))
                         .toList();
@@ -245,14 +248,15 @@ final class Target {
     }
 
     /** For a mapping of this peer. {@code sameWay} are its heads that lead to the same table. */
-    void complete(int receiver, Head forDelivery, Atlas atlas, List<Target> sameWay) {
+    public void complete(int receiver, Atlas atlas, List<Target> sameWay) {
         peer = receiver;
-        head = forDelivery;
+
         wholes = rule.atoms().filter(position -> isWhole(position, sameWay)).toList();
         distrusted = atlas.distrustedBy(table);
         mentions = !gathers && !combines && onlyLetsThrough(anchor);
         keepsKeys = Atlas.passesKeyOn(this);
-        isCounted = roles[rule.driver] != Role.TWIN && !combines || gathers && !atlas.leads(table, rule.tables[anchor]);
+        isCounted =
+                (roles[rule.driver] != Role.TWIN && !combines) || (gathers && !atlas.leads(table, rule.tables[anchor]));
         circularGuards = rule.atoms()
                 .filter(position -> !combines
                         && isGuard[position]
@@ -295,10 +299,10 @@ final class Target {
                 && !key.contains(slots.getFirst())
                 && operands.equals(owners)
                 && body.stream()
-                                .filter(read -> Head.slots(read).contains(slots.getFirst()))
+                                .filter(read -> Atoms.slots(read).contains(slots.getFirst()))
                                 .count()
                         == 1;
-        int place = Route.place(table, atom.table().key().contains(term.column()) ? -1 : term.column());
+        int place = Places.of(table, atom.table().key().contains(term.column()) ? -1 : term.column());
         return new Formula(term.column(), term.value(), place, operands, reads, owners, takesLosers);
     }
 
@@ -307,27 +311,30 @@ final class Target {
                 .flatMap(slot -> rule.bound.contains(slot)
                         ? Stream.of(spots[slot])
                         : rule.naming(slot).stream()
-                                .flatMap(column -> operands(Head.term(rule.owner(slot), column)).stream()))
+                                .flatMap(column ->
+                                        operands(requireNonNull(Atoms.term(rule.holder(slot), column))).stream()))
                 .toList();
     }
 
     private Stream<Spot> asking(Spot spot) {
         return roles[spot.atom()] != Role.SCALE
                 ? Stream.of(spot)
-                : askers.get(spot.atom()).stream().map(slot -> spots[slot]).flatMap(this::asking);
+                : requireNonNull(askers.get(spot.atom())).stream()
+                        .map(slot -> spots[slot])
+                        .flatMap(this::asking);
     }
 
     /** Whether a ghost in this atom goes on sending this head's corrections. */
-    boolean recalls(int position) {
+    public boolean recalls(int position) {
         return !isGuard[position]
                 && (position == rule.driver ? choosers.get(position).isEmpty() : roles[position] == Role.TWIN);
     }
 
-    boolean isGathered(Spot spot) {
-        return gathers || !combines && roles[spot.atom()] == Role.OTHER;
+    public boolean isGathered(Spot spot) {
+        return gathers || (!combines && roles[spot.atom()] == Role.OTHER);
     }
 
-    boolean isGathered(Formula formula) {
+    public boolean isGathered(Formula formula) {
         for (int i = 0; i < formula.owners.size(); i++) {
             if (isGathered(formula.owners.get(i))) {
                 return true;
@@ -340,8 +347,8 @@ final class Target {
         return references.stream().anyMatch(spot -> spot.atom() == position);
     }
 
-    int place() {
-        return Route.place(table, -1);
+    public int place() {
+        return Places.of(table, -1);
     }
 
     /** A twin is only a part if it refers to a table that gives the same row, or if another gives that row's other columns. */
@@ -362,18 +369,18 @@ final class Target {
                     .anyMatch(twin ->
                             twin.table() == read.table() && constants(twin).equals(constants(read)));
             if (isChild
-                    || !isSame
+                    || (!isSame
                             && !other.gathers
                             && !other.valueColumns().isEmpty()
                             && Collections.disjoint(valueColumns(), other.valueColumns())
-                            && twins.stream().noneMatch(twin -> refers(twin.table(), read.table()))) {
+                            && twins.stream().noneMatch(twin -> refers(twin.table(), read.table())))) {
                 return false;
             }
         }
         return true;
     }
 
-    static boolean refers(Table child, Table parent) {
+    public static boolean refers(Table child, Table parent) {
         return child.foreignKeys().stream().anyMatch(key -> key.parent().equals(parent.name()));
     }
 

@@ -1,4 +1,6 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
+
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
@@ -22,6 +25,7 @@ import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Literal;
 import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** What can be told about the whole network from its definition. Tables go by their numbers in routes. It never changes. */
 public final class Atlas {
@@ -30,7 +34,7 @@ public final class Atlas {
 
     public final Numbers numbers;
     /** That of the edition before, or null. */
-    final Atlas earlier;
+    final @Nullable Atlas earlier;
 
     private final Network network;
     private final List<String> peers;
@@ -56,22 +60,23 @@ public final class Atlas {
     /** Who accepts, and whose deletes. */
     private final List<List<Integer>> heededInPairs = new ArrayList<>();
 
-    private final long[] taints;
-    private final boolean hasTaints;
+    /** The origins that some peer distrusts, or has ever distrusted. */
+    private final Taint suspects;
+
     private final BitSet[] fed;
     /** By laptop: its only neighbour. */
     private final Map<String, String> campuses = new HashMap<>();
     /** No speaker changes what it says from this round on. Only recursion can need more than a few hops for each peer. */
-    final int lastRound;
+    public final int lastRound;
 
-    final Recursion recursion;
+    public final Recursion recursion;
 
-    String peerName(int peer) {
+    public String peerName(int peer) {
         return peers.get(peer);
     }
 
     /** Peers in one process share it. */
-    static Atlas of(Network network) {
+    public static Atlas of(Network network) {
         Atlas atlas = KNOWN.get(network);
         if (atlas == null) {
             KNOWN.put(network, atlas = new Atlas(network));
@@ -86,7 +91,7 @@ public final class Atlas {
         peers = numbers.peers;
         tables = numbers.tables;
         peerOfTable = numbers.peerOfTable;
-        taints = Arrays.copyOf(earlier == null ? new long[0] : earlier.taints, peers.size());
+
         // Placeholders outlast the text that made them.
         if (earlier != null) {
             namings.putAll(earlier.namings);
@@ -96,8 +101,7 @@ public final class Atlas {
                 .filter(numbers::isLaptop)
                 .forEach(laptop -> campuses.put(
                         laptop, numbers.linksOf(laptop).keySet().iterator().next()));
-        readTrust();
-        hasTaints = Arrays.stream(taints).sum() != 0;
+        suspects = readTrust().with(earlier == null ? Taint.NONE : earlier.suspects);
         // An ended mapping stays in the graph, since rows that it has carried can still come back.
         List<Rule> rules = IntStream.range(0, numbers.mappings.size())
                 .mapToObj(m -> new Rule(m, numbers.mappings.get(m).mapping(), this))
@@ -156,12 +160,13 @@ public final class Atlas {
                 recurses ? Tau.LAST_ROUND : Math.clamp(bySize, earlier == null ? 0 : earlier.lastRound, Tau.LAST_ROUND);
     }
 
-    IntStream inForce() {
+    public IntStream inForce() {
         return IntStream.range(0, numbers.mappings.size())
                 .filter(m -> numbers.mappings.get(m).fate() == Numbers.Fate.IN_FORCE);
     }
 
-    private void readTrust() {
+    /** Returns the origins that somebody distrusts. */
+    private Taint readTrust() {
         Set<String> distrusted = new TreeSet<>();
         for (Peer peer : network.peers().values()) {
             Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream())
@@ -180,16 +185,8 @@ public final class Atlas {
                         });
                     });
         }
-        kept().filter(peer -> earlier.ranked.get(peer)).forEach(ranked::set);
-        distrusted.retainAll(peers);
-        distrusted.removeIf(name -> taints[peers.indexOf(name)] != 0);
-        int bit = Long.bitCount(Arrays.stream(taints).sum());
-        if (bit + distrusted.size() > Long.SIZE) {
-            throw new IllegalArgumentException("at most 64 peers can be distrusted");
-        }
-        for (String name : distrusted) {
-            taints[peers.indexOf(name)] = 1L << bit++;
-        }
+        kept().filter(peer -> earlier != null && earlier.ranked.get(peer)).forEach(ranked::set);
+        return Taint.of(distrusted.stream().mapToInt(numbers::peer).filter(origin -> origin >= 0));
     }
 
     /** The mapping that invents a table's ids decides, and tables that copy those ids follow. */
@@ -197,7 +194,7 @@ public final class Atlas {
         Table table = target.atom.table();
         if (table.key().size() != 1
                 || namings.containsKey(target.table)
-                || !(Head.term(target.atom, table.key().getFirst()) instanceof Variable(int id))) {
+                || !(Atoms.term(target.atom, table.key().getFirst()) instanceof Variable(int id))) {
             return;
         }
         Rule rule = target.rule;
@@ -239,13 +236,13 @@ public final class Atlas {
         Rule rule = target.rule;
         Table table = target.atom.table();
         for (int c = 0; c < table.columns().size(); c++) {
-            Expression term = Head.term(target.atom, c);
+            Expression term = Atoms.term(target.atom, c);
             boolean isUnknown = term == null
                     ? table.columns().get(c).notNull() && Rule.isReference(table, c)
                     : rule.isInvented(term)
-                            || term instanceof Variable(int slot)
+                            || (term instanceof Variable(int slot)
                                     && mayBeUnknown(
-                                            rule.tables[target.spots[slot].atom()], target.spots[slot].column());
+                                            rule.tables[target.spots[slot].atom()], target.spots[slot].column()));
             if (isUnknown) {
                 unknowns.add(column(target.table, c));
             }
@@ -263,11 +260,11 @@ public final class Atlas {
                 List<Integer> ends = List.of(
                         column(table, key.columns().get(i)),
                         column(
-                                id(peer.name(), peer.tables().get(key.parent())),
+                                id(peer.name(), requireNonNull(peer.tables().get(key.parent()))),
                                 key.parentColumns().get(i)));
                 if (!Collections.disjoint(unknowns, ends)
-                        || mayBeInvented
-                                && child.columns().get(key.columns().get(i)).notNull()) {
+                        || (mayBeInvented
+                                && child.columns().get(key.columns().get(i)).notNull())) {
                     unknowns.addAll(ends);
                 }
             }
@@ -275,7 +272,7 @@ public final class Atlas {
     }
 
     private static int column(int table, int column) {
-        return Route.place(table, column);
+        return Places.of(table, column);
     }
 
     BitSet[] closure(List<Target> targets, Function<Target, int[]> sources) {
@@ -321,7 +318,7 @@ public final class Atlas {
                             && namings.containsKey(target.table)) {
                         // Not the child's other parents: a course would name a student's home, and no two of its exams
                         // would say the same.
-                        if (target.isChild(atom) || Boolean.getBoolean("crosswalk.allHomes")) {
+                        if (target.isChild(atom)) {
                             needed[read[atom]].set(target.table);
                         }
                     } else if (atom != target.anchor && !target.isGuard[atom]) {
@@ -340,59 +337,59 @@ public final class Atlas {
         Rule rule = target.rule;
         Atom anchor = rule.body.get(target.anchor);
         return anchor.table().key().stream()
-                .map(column -> Head.term(anchor, column))
+                .map(column -> Atoms.term(anchor, column))
                 .allMatch(term -> term != null
                         && (isSelected(rule, term)
                                 || rule.body.stream()
                                         .anyMatch(parent -> parent.table().key().size() == 1
-                                                && term.equals(Head.term(
+                                                && term.equals(Atoms.term(
                                                         parent,
                                                         parent.table().key().getFirst()))
                                                 && parent.table().uniques().stream()
                                                         .anyMatch(unique -> unique.stream()
                                                                 .allMatch(c ->
-                                                                        isSelected(rule, Head.term(parent, c)))))));
+                                                                        isSelected(rule, Atoms.term(parent, c)))))));
     }
 
-    static boolean isSelected(Rule rule, Expression read) {
+    public static boolean isSelected(Rule rule, @Nullable Expression read) {
         return read instanceof Literal
                 || rule.mapping.head().stream()
                         .flatMap(atom -> atom.terms().stream())
                         .anyMatch(term -> term.value().equals(read));
     }
 
-    int id(String peer, Table table) {
+    public int id(String peer, Table table) {
         return numbers.table(peer, table.name());
     }
 
-    int idOfBindings(int peer) {
+    public int idOfBindings(int peer) {
         return numbers.table(peers.get(peer), "");
     }
 
     /** Null for a table whose ids have no names. */
-    List<Integer> naming(int table) {
+    public @Nullable List<Integer> naming(int table) {
         return namings.get(table);
     }
 
-    boolean mayBeUnknown(int table, int column) {
+    public boolean mayBeUnknown(int table, int column) {
         return unknowns.contains(column(table, column));
     }
 
-    boolean isCopiedWithinItsPeer(int table, int column) {
+    public boolean isCopiedWithinItsPeer(int table, int column) {
         return copiedWithin.contains(column(table, column));
     }
 
-    boolean carries(int place, int table) {
+    public boolean carries(int place, int table) {
         return carried.contains((long) place << 32 | table);
     }
 
-    boolean isCyclic(Rule rule) {
+    public boolean isCyclic(Rule rule) {
         return cyclicMappings.get(rule.number);
     }
 
     /** Whether taking back a claim of this head can be part of a dispute without end. */
-    boolean canFlip(int head) {
-        return head == Plan.SCOUT || cyclicMappings.get(head / Plan.HEADS - 1) && !recursion.paces(head);
+    public boolean canFlip(int head) {
+        return head < Target.HEADS || (cyclicMappings.get(head / Target.HEADS - 1) && !recursion.paces(head));
     }
 
     public boolean recurses() {
@@ -402,7 +399,7 @@ public final class Atlas {
     /** Whether a row of one table can come to another, and so has to remember its home there. Only its campus remembers one on a laptop. */
     public boolean leads(int from, int to) {
         return to >= tables.size()
-                ? to != Home.GUARDS
+                ? to != Places.NO_TABLE
                 : remembered[from].get(to) && (!isOfLaptop(to) || isBeside(from, to));
     }
 
@@ -418,151 +415,80 @@ public final class Atlas {
                         .equals(campuses.get(peerOfTable.get(ofLaptop).name()));
     }
 
-    /** Whether a head passes on other homes than in the edition before. For tables that are new, see {@link World#noteGuess}. */
-    boolean leadsElsewhere(Target target) {
-        return IntStream.range(0, earlier.tables.size())
-                .anyMatch(home -> leads(target.table, home) != earlier.leads(target.table, home)
+    /** Whether a head passes on other homes than in the edition before. New tables do not count. */
+    public boolean leadsElsewhere(Target target) {
+        Atlas before = requireNonNull(earlier);
+        return IntStream.range(0, before.tables.size())
+                .anyMatch(home -> leads(target.table, home) != before.leads(target.table, home)
                         && Arrays.stream(target.rule.tables).anyMatch(read -> home == read || fed[home].get(read)));
     }
 
-    boolean knows(int table) {
-        return table < tables.size() || table == Home.GUARDS;
+    public boolean knows(int table) {
+        return table < tables.size() || table == Places.NO_TABLE;
     }
 
     /** All that one peer's rules need to know of the others' trust, and the bound on rounds. */
-    Object trustOfAll(int peer) {
-        return List.of(lastRound, ranked, heededAt(peer), Arrays.stream(taints).sum());
+    public Object trustOfAll(int peer) {
+        return List.of(lastRound, ranked, heededAt(peer), suspects);
     }
 
     /** The origins whose deletes a peer passes on. What a laptop and its campus accept of each other is nobody else's concern. */
-    BitSet heededAt(int peer) {
+    public BitSet heededAt(int peer) {
         BitSet all = (BitSet) heeded.clone();
         heededInPairs.stream().filter(pair -> pair.contains(peer)).forEach(pair -> all.set(pair.getLast()));
         return all;
     }
 
-    /** With the bit of its author, who may have been trusted by all when it was entered. */
-    Cell tainted(Cell cell) {
-        if (cell == null) {
-            return null;
-        }
-        long taint =
-                cell.taint() | (cell.author().clock() > 0 ? taint(cell.author().origin()) : 0);
-        Cell next = tainted(cell.next());
-        return taint == cell.taint() && next == cell.next()
-                ? cell
-                : new Cell(
-                        cell.value(),
-                        cell.kind(),
-                        cell.verb(),
-                        cell.author(),
-                        cell.age(),
-                        cell.causes(),
-                        cell.needs(),
-                        taint,
-                        cell.route(),
-                        cell.saw(),
-                        next);
-    }
-
-    List<Statement> tainted(List<Statement> statements) {
-        return !hasTaints
-                ? statements
-                : statements.stream()
-                        .map(one -> {
-                            Claim claim = one.claim();
-                            return new Statement(
-                                    one.source(),
-                                    one.said(),
-                                    new Claim(
-                                            claim.birth(),
-                                            tainted(claim.support()),
-                                            claim.homes(),
-                                            claim.latest(),
-                                            claim.depth(),
-                                            claim.flags(),
-                                            claim.member(),
-                                            Arrays.stream(claim.cells())
-                                                    .map(this::tainted)
-                                                    .toArray(Cell[]::new)),
-                                    one.members());
-                        })
-                        .toList();
-    }
-
-    List<Mark> taintedMarks(List<Mark> marks) {
-        return !hasTaints
-                ? marks
-                : marks.stream()
-                        .map(mark -> new Mark(mark.birth(), mark.column(), tainted(mark.cell())))
-                        .toList();
-    }
-
-    boolean supports(int from, int to) {
+    public boolean supports(int from, int to) {
         return from == to || supported[from].get(to);
     }
 
-    long distrustedBy(int table) {
-        long keptTaints = hasTaints ? kept().mapToLong(this::taint).sum() : 0;
-        return IntStream.range(0, taints.length)
-                        .filter(origin -> taints[origin] != 0
-                                && peerOfTable
-                                        .get(table)
-                                        .trust()
-                                        .distrusts(tables.get(table).name(), peers.get(origin)))
-                        .mapToLong(this::taint)
-                        .sum()
-                | (keptTaints == 0 || table >= earlier.tables.size() ? 0 : earlier.distrustedBy(table) & keptTaints);
+    public Taint suspects() {
+        return suspects;
+    }
+
+    /** The origins whose entries a table refuses. Its trust in a retired peer whose rows stay is as it was. */
+    public Taint distrustedBy(int table) {
+        return Taint.of(suspects.origins()
+                .filter(origin -> peerOfTable
+                                .get(table)
+                                .trust()
+                                .distrusts(tables.get(table).name(), peers.get(origin))
+                        || (earlier != null
+                                && table < earlier.tables.size()
+                                && numbers.fate(origin) == Numbers.Fate.KEPT
+                                && earlier.distrustedBy(table).has(origin))));
     }
 
     /** The retired peers whose rows stay. No trust can name them any more, so it stays as it was. */
-    IntStream kept() {
+    public IntStream kept() {
         return IntStream.range(0, peers.size()).filter(peer -> numbers.fate(peer) == Numbers.Fate.KEPT);
     }
 
-    public long taint(int origin) {
-        return origin < taints.length ? taints[origin] : 0;
+    public Taint taint(int origin) {
+        return suspects.has(origin) ? Taint.of(IntStream.of(origin)) : Taint.NONE;
     }
 
-    /** Whether the peer that entered this value accepts that it is deleted by the other. */
-    public boolean isErasable(Cell cell, int by) {
-        Peer origin = network.peers().get(numbers.name(cell.author().origin()));
-        return origin != null
-                && cell.kind() != Cell.Kind.NULL
-                && cell.route()
-                        .tables()
-                        .anyMatch(table -> table < tables.size()
-                                && peerOfTable.get(table) == origin
-                                && origin.trust()
-                                        .acceptsDeletes(tables.get(table).name(), peers.get(by)));
+    /** Whether this table is the origin's, and accepts the deletes of that peer. */
+    public boolean acceptsDeletes(int table, int origin, int by) {
+        return table < tables.size()
+                && peerOfTable.get(table) instanceof Peer peer
+                && peer.name().equals(numbers.name(origin))
+                && network.peers().containsKey(peer.name())
+                && peer.trust().acceptsDeletes(tables.get(table).name(), peers.get(by));
+    }
+
+    public boolean isRanked(int origin) {
+        return ranked.get(origin);
     }
 
     /** The names of the mappings between the tables of a route. */
-    public List<String> mappingsOn(Route route) {
+    public List<String> mappingsOn(IntPredicate isOnRoute) {
         return network.mappings().stream()
                 .filter(mapping -> mapping.body().stream()
-                                .anyMatch(atom -> route.touches(id(mapping.source(), atom.table())))
-                        && mapping.head().stream().anyMatch(atom -> route.touches(id(mapping.target(), atom.table()))))
+                                .anyMatch(atom -> isOnRoute.test(id(mapping.source(), atom.table())))
+                        && mapping.head().stream().anyMatch(atom -> isOnRoute.test(id(mapping.target(), atom.table()))))
                 .map(Mapping::name)
                 .toList();
-    }
-
-    /** The best value of each class that some peer's trust tells apart. With no trust settings, that is the winner alone. */
-    List<Cell> front(List<Cell> cells) {
-        List<Cell> front = new ArrayList<>(2);
-        for (Cell cell : cells) {
-            boolean isNew = front.isEmpty() || cell.kind() != Cell.Kind.NULL;
-            for (Cell better : front) {
-                isNew &= better.taint() != cell.taint() || classOf(better) != classOf(cell);
-            }
-            if (isNew) {
-                front.add(cell);
-            }
-        }
-        return front;
-    }
-
-    private int classOf(Cell cell) {
-        return ranked.get(cell.author().origin()) ? cell.author().origin() : -1;
     }
 }

@@ -1,4 +1,4 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,38 +20,39 @@ import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** What can be told about a mapping from its text alone. */
-final class Rule {
-    final int number;
-    final Mapping mapping;
+public final class Rule {
+    public final int number;
+    public final Mapping mapping;
     /** The editions that added it, and that last changed its text. */
-    final Tau added, changed;
+    public final Tau added, changed;
 
-    final List<Atom> body;
+    public final List<Atom> body;
     /** The number in routes of each body atom's table. */
-    final int[] tables;
+    public final int[] tables;
 
     /** Of each body atom. */
-    final Term[][] terms;
+    public final Term[][] terms;
 
-    final List<Target> targets = new ArrayList<>();
-    final Set<Integer> bound = new HashSet<>();
+    public final List<Target> targets = new ArrayList<>();
+    public final Set<Integer> bound = new HashSet<>();
     /** The atoms that a foreign key of another leads to. */
-    final boolean[] isImplied;
+    public final boolean[] isImplied;
     /** The atom whose rows find the matches, and remember what those gave: one that decides as many others as any. */
-    final int driver;
+    public final int driver;
     /** All its heads give deductions. */
-    final boolean deduces;
+    public final boolean deduces;
 
     private final Map<Integer, List<Integer>> namings = new HashMap<>();
     private final Map<Integer, Optional<Atom>> owners = new HashMap<>();
     private final List<Set<Integer>> reaches = new ArrayList<>();
     private final Map<Integer, List<Integer>> valuesRead = new HashMap<>();
     private final Map<Integer, Set<Integer>> sharedKeys = new HashMap<>();
-    private Map<Integer, Set<Integer>> frontiers;
+    private @Nullable Map<Integer, Set<Integer>> frontiers;
 
-    Rule(int number, Mapping mapping, Atlas atlas) {
+    public Rule(int number, Mapping mapping, Atlas atlas) {
         this.number = number;
         this.mapping = mapping;
         added = atlas.numbers.mappings.get(number).added();
@@ -64,9 +65,9 @@ final class Rule {
         isImplied = new boolean[body.size()];
         for (int a = 0; a < body.size(); a++) {
             Atom atom = body.get(a);
-            bound.addAll(Head.slots(atom));
+            bound.addAll(Atoms.slots(atom));
             isImplied[a] = body.stream().anyMatch(child -> reference(child, atom) != null);
-            reaches.add(new HashSet<>(decided(Head.slots(atom)).keySet()));
+            reaches.add(new HashSet<>(decided(Atoms.slots(atom)).keySet()));
             reaches.getLast().add(a);
         }
         mapping.head()
@@ -102,13 +103,13 @@ final class Rule {
     }
 
     /** The foreign key that leads from the one's row to the other's, or null. */
-    static Table.ForeignKey reference(Atom child, Atom parent) {
+    static Table.@Nullable ForeignKey reference(Atom child, Atom parent) {
         for (Table.ForeignKey key :
                 child == parent ? List.<Table.ForeignKey>of() : child.table().foreignKeys()) {
             if (key.parent().equals(parent.table().name())
                     && IntStream.range(0, key.columns().size())
-                            .allMatch(i -> Head.term(child, key.columns().get(i)) instanceof Expression term
-                                    && term.equals(Head.term(
+                            .allMatch(i -> Atoms.term(child, key.columns().get(i)) instanceof Expression term
+                                    && term.equals(Atoms.term(
                                             parent, key.parentColumns().get(i))))) {
                 return key;
             }
@@ -116,48 +117,48 @@ final class Rule {
         return null;
     }
 
-    static boolean isReference(Table table, int column) {
+    public static boolean isReference(Table table, int column) {
         return table.foreignKeys().stream().anyMatch(key -> key.columns().contains(column));
     }
 
-    Stream<Integer> atoms() {
+    public Stream<Integer> atoms() {
         return IntStream.range(0, body.size()).boxed();
     }
 
-    boolean isInvented(Expression term) {
+    public boolean isInvented(@Nullable Expression term) {
         return term instanceof Variable(int slot) && !bound.contains(slot);
     }
 
     /** The head atom whose own column an invented variable is, as opposed to those that refer to it; or null. */
-    Atom owner(int variable) {
+    public @Nullable Atom owner(int variable) {
         return owners.computeIfAbsent(
                         variable,
                         _ -> mapping.head().stream()
                                 .filter(atom -> atom.terms().stream()
                                         .anyMatch(term -> term.value().slots().contains(variable)
                                                 && !isReference(atom.table(), term.column())))
-                                .min(Comparator.comparing(atom -> keyOf(atom).contains(variable)
+                                .min(Comparator.comparingInt(atom -> keyOf(atom).contains(variable)
                                         ? atom.table().key().size()
                                         : Integer.MAX_VALUE)))
                 .orElse(null);
     }
 
     /** The head atom for whose row a variable outside all keys is invented. */
-    Atom holder(int variable) {
-        return owner(variable) != null
-                ? owner(variable)
+    public Atom holder(int variable) {
+        return owner(variable) instanceof Atom owner
+                ? owner
                 : mapping.head().stream()
-                        .filter(atom -> Head.slots(atom).contains(variable))
+                        .filter(atom -> Atoms.slots(atom).contains(variable))
                         .findFirst()
                         .orElseThrow();
     }
 
-    boolean isInAKey(int variable) {
+    public boolean isInAKey(int variable) {
         return mapping.head().stream().anyMatch(atom -> keyOf(atom).contains(variable));
     }
 
     /** The UNIQUE columns that say who the row with this invented id is. If the best are made from the id itself, only the body's values will do. */
-    List<Integer> naming(int variable) {
+    public List<Integer> naming(int variable) {
         return namings.computeIfAbsent(
                 variable, _ -> bestUnique(variable, isMadeFromItself(variable) ? bound::containsAll : _ -> true));
     }
@@ -169,7 +170,7 @@ final class Rule {
             return List.of();
         }
         return atom.table().uniques().stream()
-                .filter(unique -> unique.stream().allMatch(column -> Head.term(atom, column) != null)
+                .filter(unique -> unique.stream().allMatch(column -> Atoms.term(atom, column) != null)
                         && !variables(atom, unique).contains(variable))
                 .filter(unique -> mayName.test(variables(atom, unique)))
                 .min(Comparator.comparing((List<Integer> unique) ->
@@ -205,10 +206,10 @@ final class Rule {
             if (!bound.contains(next)) {
                 Stream<Integer> more = naming(next).isEmpty()
                         ? mapping.head().stream()
-                                .map(Head::slots)
+                                .map(Atoms::slots)
                                 .filter(all -> all.contains(next))
                                 .flatMap(Set::stream)
-                        : variables(owner(next), naming(next)).stream();
+                        : variables(holder(next), naming(next)).stream();
                 more.distinct().filter(one -> !open.contains(one)).toList().forEach(open::add);
             }
         }
@@ -228,10 +229,10 @@ final class Rule {
                     List<Integer> key =
                             k < 0 ? atom.table().key() : atom.table().uniques().get(k);
                     if (key.stream()
-                            .allMatch(column -> Head.term(atom, column) instanceof Expression term
+                            .allMatch(column -> Atoms.term(atom, column) instanceof Expression term
                                     && known.containsAll(term.slots()))) {
                         found.put(a, variables(atom, key));
-                        known.addAll(Head.slots(atom));
+                        known.addAll(Atoms.slots(atom));
                     }
                 }
             }
@@ -240,22 +241,22 @@ final class Rule {
     }
 
     /** The atom, and those that its row decides. */
-    Set<Integer> reach(int atom) {
+    public Set<Integer> reach(int atom) {
         return reaches.get(atom);
     }
 
     /** The body atoms that each decide all of these variables, the nearest first. */
-    List<Integer> deciding(Set<Integer> variables) {
+    public List<Integer> deciding(Set<Integer> variables) {
         return atoms().filter(atom -> reach(atom).stream()
-                        .flatMap(other -> Head.slots(body.get(other)).stream())
+                        .flatMap(other -> Atoms.slots(body.get(other)).stream())
                         .toList()
                         .containsAll(variables))
-                .sorted(Comparator.comparing(atom -> reach(atom).size()))
+                .sorted(Comparator.comparingInt(atom -> reach(atom).size()))
                 .toList();
     }
 
     /** The columns outside its key whose values matter in this body atom. */
-    List<Integer> valuesRead(int atom) {
+    public List<Integer> valuesRead(int atom) {
         return valuesRead.computeIfAbsent(atom, _ -> {
             List<Integer> uses = Stream.concat(
                             Stream.concat(body.stream(), mapping.head().stream())
@@ -274,11 +275,11 @@ final class Rule {
     }
 
     /** For each invented variable, those of the body that it stands for. */
-    Map<Integer, Set<Integer>> frontiers() {
+    public Map<Integer, Set<Integer>> frontiers() {
         if (frontiers == null) {
             frontiers = new HashMap<>();
             mapping.head().stream()
-                    .flatMap(atom -> Head.slots(atom).stream())
+                    .flatMap(atom -> Atoms.slots(atom).stream())
                     .filter(slot -> !bound.contains(slot))
                     .forEach(slot -> frontiers.put(slot, ground(Set.of(slot))));
         }
@@ -286,22 +287,26 @@ final class Rule {
     }
 
     /** The variables of a key in the head that decides this invented one, and that many drivers share; or none. All of those invent one value. */
-    Set<Integer> sharedKey(int variable) {
+    public Set<Integer> sharedKey(int variable) {
         return sharedKeys.computeIfAbsent(variable, _ -> sharedKey(variable, List.of(variable)));
     }
 
     private Set<Integer> sharedKey(int variable, List<Integer> underWay) {
         return mapping.head().stream()
-                .filter(atom -> Head.slots(atom).contains(variable))
+                .filter(atom -> Atoms.slots(atom).contains(variable))
                 .flatMap(atom -> Stream.concat(
                                 Stream.of(atom.table().key()),
                                 isOwnKey(atom, variable) ? atom.table().uniques().stream() : Stream.of())
-                        .filter(key -> key.stream().allMatch(column -> Head.term(atom, column) != null))
+                        .filter(key -> key.stream().allMatch(column -> Atoms.term(atom, column) != null))
                         .map(key -> variables(atom, key)))
                 .<Set<Integer>>map(key -> new TreeSet<>(key.stream()
                         .flatMap(one -> !bound.contains(one)
                                         && !underWay.contains(one)
-                                        && sharedKey(one, State.plus(underWay, one)) instanceof Set<Integer> theirs
+                                        && sharedKey(
+                                                        one,
+                                                        Stream.concat(underWay.stream(), Stream.of(one))
+                                                                .toList())
+                                                instanceof Set<Integer> theirs
                                         && !theirs.isEmpty()
                                 ? theirs.stream()
                                 : Stream.of(one))
@@ -320,7 +325,7 @@ final class Rule {
                 .contains(variable);
     }
 
-    Target targetOf(Atom atom) {
+    public Target targetOf(Atom atom) {
         int position = 0;
         while (targets.get(position).atom != atom) {
             position++;
@@ -328,19 +333,19 @@ final class Rule {
         return targets.get(position);
     }
 
-    int place(Spot spot) {
-        return Route.place(
+    public int place(Spot spot) {
+        return Places.of(
                 tables[spot.atom()], body.get(spot.atom()).table().key().contains(spot.column()) ? -1 : spot.column());
     }
 
     /** Whether the head's key is made from its anchor's key alone. */
-    boolean keepsKey(Target target) {
+    public boolean keepsKey(Target target) {
         Atom anchor = body.get(target.anchor);
         List<Object> key = anchor.table().key().stream()
-                .<Object>map(column -> Head.term(anchor, column))
+                .<Object>map(column -> Atoms.term(anchor, column))
                 .toList();
         return target.atom.table().key().stream()
-                .map(column -> Head.term(target.atom, column))
+                .map(column -> Atoms.term(target.atom, column))
                 .allMatch(term -> term != null && key.contains(term));
     }
 }

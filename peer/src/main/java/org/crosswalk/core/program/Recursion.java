@@ -1,4 +1,4 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,11 +11,11 @@ import org.crosswalk.network.Mapping.Term;
 import org.crosswalk.value.Expression.Literal;
 import org.crosswalk.value.Expression.Variable;
 
-/** Tells the cycles that find new rows from those that only bring rows back. The heads that make a cycle do so give {@link Deduction}s. */
-final class Recursion {
+/** Tells the cycles that find new rows from those that only bring rows back. The heads that make a cycle do so give deductions. */
+public final class Recursion {
     private record Column(int table, int position, boolean isKey) {}
 
-    final Inventions inventions;
+    public final Inventions inventions;
 
     private final BitSet deducing = new BitSet();
     private final BitSet paced = new BitSet();
@@ -55,11 +55,11 @@ final class Recursion {
         for (Target target : plain) {
             if (tables.get(target.table)) {
                 paced.set(target.id);
-                if (turning.contains(target) || statesFacts(target) && !isCopy(target)) {
+                if (turning.contains(target) || (statesFacts(target) && !isCopy(target))) {
                     target.rule.targets.stream()
                             .filter(head -> head == target
                                     || invents(head.rule)
-                                    || isPlain(head) && (isLocal(head) || statesFacts(head)))
+                                    || (isPlain(head) && (isLocal(head) || statesFacts(head))))
                             .forEach(head -> deducing.set(head.id));
                 }
             }
@@ -73,22 +73,22 @@ final class Recursion {
             return true;
         }
         boolean walks = inside(target, far).stream()
-                .flatMap(atom -> Head.slots(rule.body.get(atom)).stream())
+                .flatMap(atom -> Atoms.slots(rule.body.get(atom)).stream())
                 .anyMatch(slot -> !target.said.contains(slot)
                         && rule.body.stream()
-                                        .filter(atom -> Head.slots(atom).contains(slot))
+                                        .filter(atom -> Atoms.slots(atom).contains(slot))
                                         .count()
                                 > 1);
         if (statesFacts(target)
-                ? walks || !Head.slots(rule.body.get(target.anchor)).containsAll(target.said)
+                ? walks || !Atoms.slots(rule.body.get(target.anchor)).containsAll(target.said)
                 : walks && target.combines) {
             return true;
         } else if (invents(rule)
-                && (statesFacts(target) && sharesAnInvention(target) || inventions.comeBackAsFacts(rule))) {
+                && ((statesFacts(target) && sharesAnInvention(target)) || inventions.comeBackAsFacts(rule))) {
             return true;
         }
         boolean keepsTheKey = !target.gathers || target.said.containsAll(Rule.keyOf(rule.body.get(target.anchor)));
-        return (statesFacts(target) || keepsTheKey && !invents(rule))
+        return (statesFacts(target) || (keepsTheKey && !invents(rule)))
                 && inside(target, far).contains(target.anchor)
                 && mixesColumns(target);
     }
@@ -146,9 +146,9 @@ final class Recursion {
                 .stream()
                         .flatMap(head -> head.atom.terms().stream())
                         .allMatch(term -> term.value() instanceof Literal
-                                || term.value() instanceof Variable(int slot)
+                                || (term.value() instanceof Variable(int slot)
                                         && (rule.bound.contains(slot)
-                                                || rule.naming(slot).isEmpty()));
+                                                || rule.naming(slot).isEmpty())));
     }
 
     /** Its rows are all key, and so are those that it may share an invention with. There is nothing in them to correct. */
@@ -186,11 +186,11 @@ final class Recursion {
     }
 
     private static boolean invents(Rule rule) {
-        return rule.mapping.head().stream().anyMatch(atom -> !rule.bound.containsAll(Head.slots(atom)));
+        return rule.mapping.head().stream().anyMatch(atom -> !rule.bound.containsAll(Atoms.slots(atom)));
     }
 
     private static boolean sharesAnInvention(Target target) {
-        return Head.slots(target.atom).stream()
+        return Atoms.slots(target.atom).stream()
                 .anyMatch(slot -> !target.rule.bound.contains(slot)
                         && target.rule.mapping.head().stream()
                                         .flatMap(atom -> atom.terms().stream())
@@ -203,17 +203,17 @@ final class Recursion {
         return !deducing.isEmpty();
     }
 
-    boolean deduces(int head) {
+    public boolean deduces(int head) {
         return deducing.get(head);
     }
 
     /** Such a head is stepped in every round, also towards another peer, and may change its mind any number of times. */
-    boolean paces(int head) {
+    public boolean paces(int head) {
         return paced.get(head);
     }
 
     /** Whether this table is on any cycle with a deduction. */
-    boolean isAround(int table) {
+    public boolean isAround(int table) {
         return around.get(table);
     }
 

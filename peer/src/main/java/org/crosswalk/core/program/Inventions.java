@@ -1,4 +1,4 @@
-package org.crosswalk.core.meaning;
+package org.crosswalk.core.program;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,9 +14,9 @@ import org.crosswalk.network.Mapping.Term;
 import org.crosswalk.value.Expression.Variable;
 
 /** Joint acyclicity (Krötzsch and Rudolph, 2011): which invented values can lead to more of their own kind. It is worked out on demand. */
-final class Inventions {
+public final class Inventions {
     /** The mark of a value that cannot. */
-    static final int FINITE = 1;
+    public static final int FINITE = 1;
 
     private static final int MARKS = 8_000;
 
@@ -45,16 +45,16 @@ final class Inventions {
         rule.atoms()
                 .forEach(atom -> rule.body.get(atom).terms().forEach(term -> {
                     if (term.value() instanceof Variable(int slot)) {
-                        flows.get(slot).from.add(Route.place(rule.tables[atom], term.column()));
+                        flows.get(slot).from.add(Places.of(rule.tables[atom], term.column()));
                         flowsFrom
-                                .computeIfAbsent(Route.place(rule.tables[atom], term.column()), _ -> new ArrayList<>())
+                                .computeIfAbsent(Places.of(rule.tables[atom], term.column()), _ -> new ArrayList<>())
                                 .add(flows.get(slot));
                     }
                 }));
         for (Target target : rule.targets) {
-            target.atom.table().key().forEach(column -> keyColumns.add(Route.place(target.table, column)));
+            target.atom.table().key().forEach(column -> keyColumns.add(Places.of(target.table, column)));
             for (Term term : target.atom.terms()) {
-                int column = Route.place(target.table, term.column());
+                int column = Places.of(target.table, term.column());
                 if (!(term.value() instanceof Variable(int slot))) {
                     makers.add(new Maker(
                             target.table,
@@ -117,7 +117,7 @@ final class Inventions {
     }
 
     /** What this variable's placeholders are marked with: {@link #FINITE}, or a number that all on one endless cycle share. */
-    int mark(Rule rule, int slot) {
+    public int mark(Rule rule, int slot) {
         Integer maker = byVariable.get(List.of(rule.number, slot));
         return maker == null
                 ? FINITE
@@ -130,7 +130,7 @@ final class Inventions {
                                 .orElse(FINITE));
     }
 
-    boolean mayNotEnd(Rule rule) {
+    public boolean mayNotEnd(Rule rule) {
         return IntStream.range(0, rule.mapping.variables().size()).anyMatch(slot -> mark(rule, slot) != FINITE);
     }
 
@@ -139,8 +139,8 @@ final class Inventions {
         return rule.atoms()
                 .filter(atom -> rule.body.get(atom).table().key().size()
                         == rule.body.get(atom).table().columns().size())
-                .flatMap(atom -> rule.body.get(atom).table().key().stream()
-                        .map(column -> Route.place(rule.tables[atom], column)))
+                .flatMap(atom ->
+                        rule.body.get(atom).table().key().stream().map(column -> Places.of(rule.tables[atom], column)))
                 .anyMatch(column -> IntStream.range(0, rule.mapping.variables().size())
                         .anyMatch(slot -> byVariable.get(List.of(rule.number, slot)) instanceof Integer maker
                                 && spread(maker).contains(column)));
