@@ -260,6 +260,4 @@ public final class Editions {
             }
         }
     }
-
-    /** All editions up to this one, the first one first. */
 }

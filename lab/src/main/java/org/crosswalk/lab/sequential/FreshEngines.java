@@ -2,7 +2,9 @@ package org.crosswalk.lab.sequential;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
@@ -23,18 +25,27 @@ public final class FreshEngines {
     }
 
     private final Bench bench;
+    private final Redefinition redefinition;
+    private final Set<Tau> done = new HashSet<>();
 
-    public FreshEngines(Log log, SequentialRun run, Redefinition redefinition) {
-        List<Network> editions = log.editions();
+    /** They have run nothing yet. */
+    public FreshEngines(Log log, Redefinition redefinition) {
+        this.redefinition = redefinition;
         Cluster cluster = log.cluster();
         bench = new Bench(
-                editions.removeFirst(),
+                log.editions().getFirst(),
                 cluster.networkKey(),
                 name -> cluster.host(name).peerKey());
+    }
+
+    /** Runs the rest of a log, which the sequential run has been through. */
+    public void catchUp(Log log, SequentialRun run) {
+        List<Network> editions = log.editions();
+        editions.removeFirst();
         SortedMap<Tau, Runnable> moves = new TreeMap<>();
         editions.forEach(
                 next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefinition.apply(bench, next)));
-        for (Host host : cluster.hosts()) {
+        for (Host host : log.cluster().hosts()) {
             Log.on(host.disk()).forEach((stamp, entry) -> {
                 // A peer logs an edition by itself, so its twin will too.
                 if (editions.isEmpty() || run.hasEdits(stamp)) {
@@ -42,7 +53,11 @@ public final class FreshEngines {
                 }
             });
         }
-        moves.values().forEach(Runnable::run);
+        moves.forEach((stamp, move) -> {
+            if (done.add(stamp)) {
+                move.run();
+            }
+        });
     }
 
     public Engine engine(String peer) {

@@ -49,12 +49,14 @@ public final class SequentialRun {
     /** By round: the peers at which a speaker is waiting for it. */
     private final Map<Integer, Set<Integer>> alarms = new HashMap<>();
 
+    private final Set<Tau> editions = new HashSet<>();
+    private final NavigableSet<Tau> done = new TreeSet<>();
     private final Set<Tau> withEdits = new HashSet<>();
     private int cutTransactions;
     private int mostRounds;
 
+    /** It has run nothing yet. */
     public SequentialRun(Log log) {
-        NavigableSet<Tau> editions = new TreeSet<>();
         Map<String, Network> lastOf = new HashMap<>();
         for (Network each : log.editions()) {
             if (each.edition() != null) {
@@ -69,7 +71,19 @@ public final class SequentialRun {
             Plan plan = log.plan(network, name);
             peers.put(plan.self, new Receiver(plan));
         });
-        for (Tau stamp : new TreeSet<>(Sets.union(editions, log.entries().keySet()))) {
+    }
+
+    /** Whether the log has all that has been run, and nothing else that is as early. */
+    public boolean isBeginningOf(Log log) {
+        return done.isEmpty() || stamps(log).headSet(done.last(), true).equals(done);
+    }
+
+    /** Runs the rest of such a log. */
+    public void catchUp(Log log) {
+        for (Tau stamp : stamps(log)) {
+            if (!done.add(stamp)) {
+                continue;
+            }
             if (editions.contains(stamp)) {
                 run(stamp, new TreeSet<>(peers.keySet()));
             } else {
@@ -96,6 +110,10 @@ public final class SequentialRun {
 
     public int mostHops() {
         return mostRounds / Tau.ROUNDS_OF_A_HOP;
+    }
+
+    private NavigableSet<Tau> stamps(Log log) {
+        return new TreeSet<>(Sets.union(editions, log.entries().keySet()));
     }
 
     private void enter(Tau stamp, byte[] logged) {

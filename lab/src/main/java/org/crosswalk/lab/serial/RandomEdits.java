@@ -42,7 +42,9 @@ record RandomEdits(Random random, Tables shown, int peers) {
         Map<Integer, Value> cells = cells(table);
         int dice = keys.isEmpty() ? 0 : random.nextInt(10);
         List<Value> key = keys.isEmpty() ? List.of() : any(keys);
-        int column = Math.max(random.nextInt(cells.size()), random.nextInt(cells.size()));
+        int column = random.nextInt(cells.size());
+        // The later columns, which are no keys, are likelier.
+        column = Math.max(column, random.nextInt(cells.size()));
         if (dice < 5) {
             return new Edit.Upsert(table, cells);
         } else if (dice < 9) {

@@ -19,7 +19,7 @@ final class RandomNetwork {
         this.random = random;
         laptop = 3 + random.nextInt(4);
         families = random.ints(laptop + 1L, 0, Family.values().length)
-                .mapToObj(number -> Family.values()[number])
+                .mapToObj(List.of(Family.values())::get)
                 .toList();
     }
 

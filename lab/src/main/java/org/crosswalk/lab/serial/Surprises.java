@@ -40,8 +40,9 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
 
     /** Compares the rows with those that there would be if all changes had come before the first transaction. */
     void compareWithAlways(Log log, SequentialRun run) {
-        SequentialRun always =
-                new SequentialRun(new Log(Editions.fromTheStart(log.network()), log.cluster(), log.entries()));
+        Log early = new Log(Editions.fromTheStart(log.network()), log.cluster(), log.entries());
+        SequentialRun always = new SequentialRun(early);
+        always.catchUp(early);
         note("not as if always", rows(always), rows(run));
     }
 

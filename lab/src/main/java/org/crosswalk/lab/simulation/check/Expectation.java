@@ -6,7 +6,7 @@ import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sequential.SequentialRun;
 import org.crosswalk.lab.sim.Host;
 
-/** What a quiet network's logs should have led to, worked out in two ways. */
+/** What a network's logs should have led to, worked out in two ways. It goes on from one quiet phase to the next. */
 public record Expectation(SequentialRun run, FreshEngines fresh) {
     /** Judges one peer of a quiet network. */
     interface Judge {
@@ -14,14 +14,26 @@ public record Expectation(SequentialRun run, FreshEngines fresh) {
     }
 
     public static Expectation of(Log log, FreshEngines.Redefinition redefinition) {
-        SequentialRun run = new SequentialRun(log);
-        return new Expectation(run, new FreshEngines(log, run, redefinition));
+        return new Expectation(new SequentialRun(log), new FreshEngines(log, redefinition)).after(log);
+    }
+
+    /** Runs what is new in the log, or all of it again if its beginning has changed. */
+    Expectation after(Log log) {
+        if (!run.isBeginningOf(log)) {
+            return of(log, FreshEngines.Redefinition.PLAIN);
+        }
+        run.catchUp(log);
+        fresh.catchUp(log, run);
+        return this;
     }
 
     /** Throws a {@link Violation} unless all peers meet it. Wrong items come first, since they explain wrong holds. */
     public void require(Scene scene) {
         for (Judge judge : List.of(
-                new NothingIsLeftOnDisk(), new PeersEndAsIfSequential(scene), new ArrivalOrderLeavesNoTrace())) {
+                new NothingIsLeftOnDisk(),
+                new PeersEndAsIfSequential(scene),
+                new ArrivalOrderLeavesNoTrace(),
+                new HoldsKeepToTheRules(scene))) {
             scene.hosts().forEach(host -> judge.judge(host, this));
         }
     }

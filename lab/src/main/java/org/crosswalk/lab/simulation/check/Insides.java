@@ -7,7 +7,7 @@ import org.crosswalk.lab.sim.MemoryStore;
 
 /** What the simulator must know of a core, beyond its {@link Engine}. */
 public interface Insides {
-    /** @param isAskedFor false for one that a peer has logged by itself */
+    /** A transaction that a client has asked for, or one that the peer has logged by itself. */
     record Logged(String id, boolean isAskedFor) {}
 
     /** A running peer's own transactions, in their order. */

@@ -8,9 +8,17 @@ import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** The third core, whose logs are judged by running them one transaction at a time. */
-public record ThirdCore(Scene scene) implements Insides, Checker {
+/** The third core, whose quiet phases are judged by running the logs one transaction at a time. */
+public final class ThirdCore implements Insides, Checker {
+    private final Scene scene;
+    private @Nullable Expectation expected;
+
+    public ThirdCore(Scene scene) {
+        this.scene = scene;
+    }
+
     @Override
     public List<Logged> log(Host host) {
         return Log.on(host.disk()).keySet().stream()
@@ -30,7 +38,8 @@ public record ThirdCore(Scene scene) implements Insides, Checker {
 
     @Override
     public void settled(long workMs) {
-        Expectation.of(Log.of(scene.network(), scene.cluster()), FreshEngines.Redefinition.PLAIN)
-                .require(scene);
+        Log log = Log.of(scene.network(), scene.cluster());
+        expected = expected == null ? Expectation.of(log, FreshEngines.Redefinition.PLAIN) : expected.after(log);
+        expected.require(scene);
     }
 }

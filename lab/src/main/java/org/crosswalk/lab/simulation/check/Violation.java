@@ -11,10 +11,16 @@ public final class Violation extends AssertionError {
 
     private final String checker;
 
-    /** @param checker the object that has found it, whose class names the promise */
+    /** The class of the object that has found it names the promise. */
     public Violation(Object checker, String message) {
         super(message);
         this.checker = checker.getClass().getSimpleName();
+    }
+
+    /** For a checker of several properties, so that failures are grouped and shrunk by each. */
+    Violation(Object checker, String property, String message) {
+        super(message);
+        this.checker = checker.getClass().getSimpleName() + "." + property;
     }
 
     static void throwIf(Object checker, Optional<String> objection) {

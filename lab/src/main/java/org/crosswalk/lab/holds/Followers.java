@@ -1,0 +1,130 @@
+package org.crosswalk.lab.holds;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.lab.sequential.Input;
+import org.crosswalk.lab.sequential.Item;
+import org.crosswalk.lab.sequential.Receiver;
+import org.crosswalk.lab.sim.Constraints;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the transactions of other peers that show although they need a held one. */
+record Followers(Reading reading) {
+    List<Fault> faults() {
+        if (reading.held().isEmpty()) {
+            return List.of();
+        }
+        Plan plan = reading.plan();
+        Map<Tau, List<Input>> byTransaction = reading.whole()
+                .inputs()
+                .filter(input -> input.tau().origin() != plan.self && !reading.isHeld(input.tau()))
+                .filter(input -> input.item().rel().table != null)
+                .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
+        // Only the first, since holding it may spare a later one.
+        return byTransaction.entrySet().stream()
+                .flatMap(entry -> why(entry.getKey(), entry.getValue()).stream()
+                        .map(why -> new Fault(
+                                Fault.Kind.NEEDS_A_HELD_ONE,
+                                plan.name(entry.getKey()) + " " + why,
+                                Writer.whole(entry.getKey(), plan))))
+                .limit(1)
+                .toList();
+    }
+
+    /** Whether an earlier transaction of its origin is held, and the peer asks for that origin's order. */
+    boolean isBehindAStrictHold(Tau txn) {
+        Plan plan = reading.plan();
+        return plan.network
+                        .peer(plan.peers.get(plan.self))
+                        .trust()
+                        .strictOrder()
+                        .contains(plan.peers.get(txn.origin()))
+                && reading.held().stream()
+                        .anyMatch(other -> other.txn().origin() == txn.origin()
+                                && other.txn().isBefore(txn));
+    }
+
+    private Optional<String> why(Tau txn, List<Input> inputs) {
+        if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
+            return Optional.of("follows a held one under strict_order");
+        }
+        for (Input input : inputs) {
+            String row = input.item().rel().table.name()
+                    + Constraints.text(input.item().key());
+            if (input.isCounted()) {
+                continue;
+            } else if (input.body().needs(txn).any(reading::isHeld)) {
+                return Optional.of("brings " + row + " a value that is made from a held one");
+            } else if (updatesAHeldRow(input, inputs)) {
+                return Optional.of("updates " + row + ", which only a held one supports");
+            } else if (takesAKeptKey(input)) {
+                return Optional.of("takes the key " + row + ", which only a hold keeps");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A match that it adds and takes away again is nothing. */
+    private static boolean doesAnything(List<Input> inputs) {
+        Map<Long, Integer> matches = new HashMap<>();
+        inputs.forEach(input -> matches.merge(input.source(), input.kind() == State.END ? -1 : 1, Integer::sum));
+        return inputs.stream().anyMatch(input -> !input.isCounted() || matches.getOrDefault(input.source(), 0) != 0);
+    }
+
+    private boolean updatesAHeldRow(Input input, List<Input> ofItsTransaction) {
+        Life real = rowBefore(input, reading.whole());
+        Life seen = rowBefore(input, reading.shown());
+        return givesValues(input)
+                && real != null
+                && (input.body().birth().isNone()
+                        || real.births.has(input.body().birth()))
+                && (seen == null || !seen.births.any(real.births::has))
+                && ofItsTransaction.stream().noneMatch(other -> other.item().equals(input.item()) && supports(other));
+    }
+
+    private boolean takesAKeptKey(Input input) {
+        Life real = rowBefore(input, reading.whole());
+        Life seen = rowBefore(input, reading.shown());
+        return supports(input)
+                && seen != null
+                && !seen.births.has(input.body().birth())
+                && (real == null || !real.births.has(seen.birth))
+                && !endsIn(input.tau().txn(), input.item(), seen);
+    }
+
+    private boolean endsIn(Tau txn, Item item, Life row) {
+        Life after =
+                reading.shown().before(txn.next()).state(item.rel(), item.key()).live(item.rel());
+        return after == null || !after.births.has(row.birth);
+    }
+
+    private static boolean supports(Input input) {
+        return input.kind() == State.START
+                && input.body().exists()
+                && input.body().isForReaders();
+    }
+
+    private static boolean givesValues(Input input) {
+        return (input.kind() == State.START || input.kind() == State.CHANGE)
+                && input.body().isForReaders()
+                && Arrays.stream(input.body().cells()).anyMatch(cell -> cell != null && !cell.equals(Cell.GONE));
+    }
+
+    private static @Nullable Life rowBefore(Input input, Receiver peer) {
+        Rel rel = input.item().rel();
+        return rel.isBindings
+                ? null
+                : peer.before(input.tau().txn()).state(rel, input.item().key()).live(rel);
+    }
+}
