@@ -1,5 +1,6 @@
 package org.crosswalk.lab.holds;
 
+import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.lab.sequential.Input;
-import org.crosswalk.lab.sequential.Item;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.value.Tau;
@@ -59,12 +59,10 @@ record Followers(Reading reading) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
             return Optional.of("follows a held one under strict_order");
         }
-        for (Input input : inputs) {
+        for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
                     + Constraints.text(input.item().key());
-            if (input.isCounted()) {
-                continue;
-            } else if (input.body().needs(txn).any(reading::isHeld)) {
+            if (input.body().needs(txn).any(reading::isHeld)) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs)) {
                 return Optional.of("updates " + row + ", which only a held one supports");
@@ -99,14 +97,7 @@ record Followers(Reading reading) {
         return supports(input)
                 && seen != null
                 && !seen.births.has(input.body().birth())
-                && (real == null || !real.births.has(seen.birth))
-                && !endsIn(input.tau().txn(), input.item(), seen);
-    }
-
-    private boolean endsIn(Tau txn, Item item, Life row) {
-        Life after =
-                reading.shown().before(txn.next()).state(item.rel(), item.key()).live(item.rel());
-        return after == null || !after.births.has(row.birth);
+                && (real == null || !real.births.has(seen.birth));
     }
 
     private static boolean supports(Input input) {

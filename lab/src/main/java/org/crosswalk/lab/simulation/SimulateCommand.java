@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
 @Command(name = "simulate", description = "Plays random networks, edits and faults, and checks every promise.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final int SEEDS_AT_A_TIME = 2_000;
+    private static final long MILLION = 1_000_000;
 
     /** The exit code if some seeds were too slow, and none was wrong. */
     private static final int ONLY_SLOW = 3;
@@ -63,6 +64,15 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "How many failures of each kind to shrink and print (default: ${DEFAULT-VALUE}).")
     private int shrink = 1;
 
+    @Option(names = "--keep", paramLabel = "FOLDER", description = "Also write each shrunk case into this folder.")
+    private @Nullable Path keep;
+
+    @Option(
+            names = "--work",
+            paramLabel = "MILLIONS",
+            description = "A seed is slow if its engines' loops go round more often (default: ${DEFAULT-VALUE}).")
+    private long workMillions = WorkLimit.USUAL.iterations() / MILLION;
+
     @Option(names = "--print", description = "Print each case in full, as it was played.")
     private boolean print;
 
@@ -85,7 +95,7 @@ public final class SimulateCommand implements Callable<Integer> {
             for (long from = first; from < first + count; from += SEEDS_AT_A_TIME) {
                 List<Future<Verdict>> verdicts = LongStream.range(from, Math.min(from + SEEDS_AT_A_TIME, first + count))
                         .mapToObj(seed ->
-                                pool.submit(() -> Trial.play(kept == null ? Case.drawn(seed, menu) : kept.with(seed))))
+                                pool.submit(() -> play(kept == null ? Case.drawn(seed, menu) : kept.with(seed))))
                         .toList();
                 for (Future<Verdict> verdict : verdicts) {
                     findings.add(verdict.get());
@@ -96,12 +106,25 @@ public final class SimulateCommand implements Callable<Integer> {
                 System.err.println(findings.score());
             }
             for (Future<String> report : findings.examples().stream()
-                    .map(failed -> pool.submit(() -> Findings.report(failed)))
+                    .map(failed -> pool.submit(() -> report(failed)))
                     .toList()) {
                 System.out.println(report.get());
             }
         }
         System.out.println(findings);
         return findings.isClean() ? 0 : findings.hasWrongSeeds() ? 1 : ONLY_SLOW;
+    }
+
+    private Verdict play(Case plan) {
+        return Trial.play(plan, plan.blueprint().read(), new WorkLimit(workMillions * MILLION));
+    }
+
+    private String report(Verdict failed) throws IOException {
+        String report = Findings.report(failed);
+        if (keep != null) {
+            Files.writeString(
+                    Files.createDirectories(keep).resolve(failed.played().seed() + ".case"), report);
+        }
+        return report;
     }
 }
