@@ -184,6 +184,22 @@ paths:
           description: The row, and where it and its values came from.
           content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: whyByForm
+      summary: The same, for a key that is too long for an address
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [table, key]
+              properties:
+                table: {type: string}
+                key: {type: string, description: A key in JSON.}
+      responses:
+        "200": {description: As for GET.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/premises:
     get:
       operationId: premises
@@ -225,6 +241,22 @@ paths:
                   rows: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
                   searched: {type: integer}
                   next: {$ref: "#/components/schemas/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: conflictsByForm
+      summary: The same, for a key that is too long for an address
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [table]
+              properties:
+                table: {type: string}
+                after: {type: string, description: A key in JSON.}
+      responses:
+        "200": {description: As for GET.}
         default: {$ref: "#/components/responses/Error"}
   /v1/receipt:
     get:

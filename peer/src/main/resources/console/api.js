@@ -25,10 +25,14 @@ async function send(url, token, options, silence) {
   throw typeof answer?.error?.code === 'string' ? new ApiError(response.status, answer.error.message, answer.error.code) : new ApiError(0, silence);
 }
 
-export const call = (method, path, body) => send(path, tokenOf(),
-  {method, body: body && JSON.stringify(body), signal: AbortSignal.timeout(90_000)}, 'The peer does not answer.');
+const ask = (method, path, body) => send(path, tokenOf(), {method, body, signal: AbortSignal.timeout(90_000)}, 'The peer does not answer.');
 
-export const get = (path, parameters = {}) => call('GET', `${path}?${new URLSearchParams(parameters)}`);
+export const call = (method, path, body) => ask(method, path, JSON.stringify(body));
+
+export const get = (path, parameters = {}) => ask('GET', `${path}?${new URLSearchParams(parameters)}`);
+
+/** A key may be longer than an address has room for. */
+export const getByKey = (path, parameters) => ask('POST', path, new URLSearchParams(parameters));
 
 const isLoopback = ({hostname}) => /^((.+\.)?localhost|127\.[\d.]+|\[::1])$/.test(hostname);
 
@@ -61,7 +65,7 @@ export async function countRows(table, condition) {
   return rows[0][0];
 }
 
-export const why = (table, key) => get('/v1/why', {table, key: JSON.stringify(key)});
+export const why = (table, key) => getByKey('/v1/why', {table, key: JSON.stringify(key)});
 
 /** A JavaScript number would round a long id or decimal, and an edit would then hit another row. */
 export const parseJson = text => JSON.parse(text, (_, value, {source}) =>

@@ -1,8 +1,8 @@
 // The values that lost, and the rows that were overridden or deleted here. Finding them takes a search of the tables.
-import {get} from './api.js';
+import {getByKey} from './api.js';
 import {button, count, grid, html, note, tag} from './dom.js';
 import {reason} from './undo.js';
-import {address, isBeaten, rowLink, show} from './values.js';
+import {address, isBeaten, rowLink, show, sourcesOf} from './values.js';
 
 const PAGE_ROWS = 25;
 
@@ -19,20 +19,22 @@ export function conflictsView(network, refresh, chosen = '') {
   function turn(move) {
     move();
     isNewPage = true;
+    scrollTo(0, 0);
     refresh();
   }
 
   function lines(row) {
-    const line = (column, shown, value, source) => [
-      rowLink(row), column, shown, [value, html('small', {}, source.transaction)], tag(source.state),
+    const isListed = source => source.column
+      ? source.state === 'orphaned' || (row.row && isBeaten(source))
+      : !row.row && isBeaten(source);
+    return sourcesOf(row).filter(isListed).map(source => [
+      rowLink(row),
+      source.column ?? html('em', {}, 'the row itself'),
+      source.column && row.row ? show(row.row[source.column]) : '',
+      [source.column && show(source.value), html('small', {}, source.transaction)],
+      tag(source.state),
       reason(network, row, source, refresh),
-    ];
-    const isListed = source => source.state === 'orphaned' || (row.row && isBeaten(source));
-    return [
-      ...row.row ? [] : row.existence.filter(isBeaten).map(source => line(html('em', {}, 'the row itself'), '', '', source)),
-      ...row.cells.flatMap(({column, sources}) =>
-        sources.filter(isListed).map(source => line(column, row.row ? show(row.row[column]) : '', show(source.value), source))),
-    ];
+    ]);
   }
 
   function page(rows, place, isSearching) {
@@ -54,7 +56,7 @@ export function conflictsView(network, refresh, chosen = '') {
     while (place.tables.length && rows.length < PAGE_ROWS) {
       if (isNewPage) await draw(page(rows, place, true));
       const {tables, after, searched} = place;
-      const found = await get('/v1/conflicts', {table: tables[0], ...after && {after: JSON.stringify(after)}});
+      const found = await getByKey('/v1/conflicts', {table: tables[0], ...after && {after: JSON.stringify(after)}});
       if (isOutdated()) return null;
       rows.push(...found.rows);
       place = {tables: found.next ? tables : tables.slice(1), after: found.next, searched: searched + found.searched};

@@ -1,20 +1,26 @@
 // The dialog that adds, changes or deletes one row.
-import {call, select} from './api.js';
+import {select} from './api.js';
 import {foreseeDelete, foreseeUpdate} from './cascade.js';
-import {button, form, html, list, note, problem} from './dom.js';
+import {commit, isInDoubt, isUnanswered, showDoubts} from './commit.js';
+import {button, form, html, ignoreSecondPress, list, note, problem} from './dom.js';
 import {field} from './field.js';
 import {announce} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
 import {pick} from './schema.js';
 import {isOneOf} from './sql.js';
 import {leftBy} from './undo.js';
-import {show, showCells} from './values.js';
+import {differences, showCells} from './values.js';
 import {inPlainWords} from './wording.js';
 
 const UNSURE = 'It is not known whether this was saved. Try again: it will not be saved twice.';
+const STILL_UNSURE = ' It is still not known whether your earlier try was saved.';
 const SAVED_BEFORE = 'Your first try was saved after all, without what you have changed since. Close this, and edit that row.';
+const CHANGED = 'Nothing was saved, because this row has changed meanwhile. ';
 const REACHED = 'Nothing was saved, because this row or those that refer to it have changed meanwhile. ';
 const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
+
+/** A second Enter or click, which may be on its way already, must not do what the first was stopped from. */
+const consent = () => html('label', {class: 'consent'}, html('input', {type: 'checkbox', required: true}), 'I have seen this, and still mean it');
 
 /** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, with the row that it has `left` and whether it `isFinal`. */
 export function editRow(network, table, row, done) {
@@ -26,8 +32,8 @@ export function editRow(network, table, row, done) {
   const controls = html('fieldset');
   // However often an answer is lost, one dialog commits one transaction.
   const id = crypto.randomUUID();
-  /** The columns of the tries that got no answer, or null if there was none. */
-  let unanswered = null;
+  /** The columns of the tries that got no answer. */
+  const unanswered = new Set();
   let isSaved = false;
   /** What a delete was foreseen to do. While it is in doubt it is repeated as it was. */
   let deletion = null;
@@ -38,7 +44,9 @@ export function editRow(network, table, row, done) {
     const focused = document.activeElement;
     controls.disabled = true;
     outcome.replaceChildren();
-    await action().catch(error => refuse(inPlainWords(error.message)));
+    await action().catch(error => refuse(isInDoubt(id)
+      ? ['This try was not saved. ', inPlainWords(error.message), STILL_UNSURE]
+      : ['Nothing was saved. ', inPlainWords(error.message)]));
     controls.disabled = false;
     focused.focus();
     // What went wrong may have come to cover the field.
@@ -51,51 +59,55 @@ export function editRow(network, table, row, done) {
   }
 
   /** The edit counts only if the row is still as the user saw it. */
-  async function commit(edit, isFinal, reached = []) {
+  async function send(edit, isFinal, reached = []) {
     const others = reached.map(other => ({op: 'expect', ...other, row: {}}));
     const edits = [...row ? [{op: 'expect', key, row}] : [], ...others, edit].map(part => ({table: table.name, ...part}));
+    const what = row ? `edit of ${table.name} ${subject.textContent}` : `new row in ${table.name}`;
+    announce();
     try {
-      const answer = await call('POST', '/v1/transactions', {id, edits});
-      isSaved = true;
-      dialog.close();
+      const answer = await commit(id, edits, `your ${what} was saved`);
+      finish();
       done({...answer, isFinal, left: leftBy(table, row, edit, answer.generated?.[0].row)});
     } catch (error) {
       if (error.status === 409) deletion = null;
-      if (error.code === 'outcome_unknown' || error.status === 0) {
-        unanswered = new Set([...unanswered ?? [], ...Object.keys(edit.set ?? key ?? {})]);
+      if (isUnanswered(error)) {
+        Object.keys(edit.set ?? key ?? {}).forEach(name => unanswered.add(name));
         refuse(UNSURE);
       } else if (error.code === 'id_reused') {
-        unanswered = null;
+        unanswered.clear();
+        announce(note(`Your first ${what} was saved.`));
         refuse(SAVED_BEFORE);
-      } else if (error.code === 'stale') refuse(await catchUp());
+      } else if (error.code === 'stale') refuse(await catchUp() ?? [REACHED, consent()]);
       else throw error;
     }
   }
 
-  /** Takes the row as it is now, and says how that differs. */
+  function finish() {
+    isSaved = true;
+    dialog.close();
+    ignoreSecondPress();
+  }
+
+  /** Takes the row as it is now, and says how that differs, if it does. */
   async function catchUp() {
     const [current] = await select(table, isOneOf(table.key, [Object.values(key)]));
     if (!current) return GONE;
-    const differences = fields
-      .filter(({name}) => JSON.stringify(current[name]) !== JSON.stringify(row[name]))
-      .map(({name}) => html('span', {class: 'difference'}, `${name} was `, show(row[name]), ', and is now ', show(current[name])));
+    const changes = differences(row, current);
     row = current;
     fields.forEach(({name, rebase}) => rebase(row[name]));
-    return [differences.length ? 'Nothing was saved, because this row has changed meanwhile. ' : REACHED, differences,
-      // A second Enter or click, which may be on its way already, must not do what the first was stopped from.
-      html('label', {class: 'consent'}, html('input', {type: 'checkbox', required: true}), 'I have seen this, and still mean it')];
+    return changes.length ? [CHANGED, changes, consent()] : null;
   }
 
   /** Only what was changed is sent, since a value that is sent counts as entered here. A try in doubt may have changed more. */
   async function save() {
-    const cells = Object.fromEntries(fields.filter(({name, changed}) => changed() || unanswered?.has(name)).map(({entry}) => entry()));
-    if (!row) return commit({op: 'insert', row: cells});
+    const cells = Object.fromEntries(fields.filter(({name, changed}) => changed() || (isInDoubt(id) && unanswered.has(name))).map(({entry}) => entry()));
+    if (!row) return send({op: 'insert', row: cells});
     if (!Object.keys(cells).length) {
-      isSaved = true;
-      return dialog.close();
+      const changes = await catchUp();
+      return changes ? refuse(changes) : finish();
     }
     if (await agreed(`Change ${subject.textContent} in ${table.name}?`, () => foreseeUpdate(network, table, row, cells), false)) {
-      await commit({op: 'update', key, set: cells});
+      await send({op: 'update', key, set: cells});
     }
   }
 
@@ -103,7 +115,7 @@ export function editRow(network, table, row, done) {
     const foreseen = await agreed(`Delete ${subject.textContent} from ${table.name}?`, () => foreseeDelete(network, table, row), true);
     if (!foreseen) return;
     const {rows, isFinal} = deletion ??= foreseen;
-    await commit({op: 'delete', key, only_expected: true}, isFinal, rows);
+    await send({op: 'delete', key, only_expected: true}, isFinal, rows);
   }
 
   /** Asks until what the user has agreed to is what would happen now, and gives that. */
@@ -122,7 +134,7 @@ export function editRow(network, table, row, done) {
   function onclose() {
     if (controls.disabled && !isSaved) return dialog.showModal();
     dialog.remove();
-    if (unanswered && !isSaved) announce(problem(['It is not known whether your edit of ', table.name, ' ', subject, ' was saved.']));
+    showDoubts();
   }
 
   controls.append(...fields.map(({element}) => element), html('footer', {}, outcome, html('div', {class: 'bar'},
@@ -134,7 +146,6 @@ export function editRow(network, table, row, done) {
     note('Shift+Enter starts a new line.',
       made.length > 0 && ` Its ${list(made.map(column => column.name))} will be made for you.`),
     controls));
-  announce();
   document.body.append(dialog);
   dialog.showModal();
   namePlaceholders(network, dialog);

@@ -1,6 +1,7 @@
 // One column's field in the editor.
 import {count, html} from './dom.js';
-import {isPlaceholder, isRounded, parse, scaleOf, show, splitAtBlanks, text} from './values.js';
+import {isNumber, rounded, scaleOf} from './numbers.js';
+import {isPlaceholder, parse, show, splitAtBlanks, text} from './values.js';
 
 const HINTS = {DATE: '2025-06-30', TIMESTAMP: '2025-06-30T14:05:00'};
 
@@ -19,15 +20,16 @@ export function field(column, value) {
   const warning = html('div', {class: 'warning'});
   const state = () => JSON.stringify([input.value, input.value ? '' : meaning.value]);
   let before = state();
+  let isTouched = false;
 
   function explain() {
     meaning.hidden = input.value !== '' || meanings.length === 1 || isPlaceholder(value);
     warning.replaceChildren(...isText ? blanksIn(input.value) : changesOf(input.value.trim(), column));
   }
 
-  /** Takes this as what the row has. What the user has typed stays. */
+  /** Takes this as what the row has. What the user has typed stays, also if it is what the row had. */
   function rebase(current) {
-    const typed = state() !== before && [input.value, meaning.value];
+    const typed = (isTouched || state() !== before) && [input.value, meaning.value];
     value = current;
     [input.value, meaning.value] = [spell(value), value === '' ? EMPTY : meanings[0]];
     input.placeholder = hint(column, value);
@@ -45,6 +47,7 @@ export function field(column, value) {
   }
 
   input.addEventListener('input', explain);
+  for (const control of [input, meaning]) control.addEventListener('input', () => isTouched = true);
   rebase(value);
   return {
     name: column.name,
@@ -88,6 +91,11 @@ function blanksIn(typed) {
 
 /** How the value would be stored otherwise than it is typed. */
 function changesOf(typed, column) {
-  if (isRounded(typed, column)) return [`It will be rounded to ${count(scaleOf(column), 'decimal')}.`];
-  return column.type === 'TIMESTAMP' && /:\d\d[\d.]* ?[+-]\d\d/.test(typed) ? ['It will be moved to UTC.'] : [];
+  const kept = isNumber(typed) && rounded(typed, column);
+  if (kept) return [`It will be rounded to ${column.type === 'REAL' ? kept : `${count(scaleOf(column), 'decimal')}: ${kept}`}.`];
+  if (column.type !== 'TIMESTAMP') return [];
+  return [
+    /\.\d{6}0*[1-9]/.test(typed) && 'Its seconds will be cut to 6 decimals. ',
+    /:\d\d[\d.]* ?[+-]\d\d/.test(typed) && 'It will be moved to UTC.',
+  ].filter(Boolean);
 }

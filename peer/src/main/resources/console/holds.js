@@ -16,6 +16,7 @@ export function holdsView(_, refresh) {
 
   function turn(move) {
     move();
+    scrollTo(0, 0);
     refresh();
   }
 

@@ -1,5 +1,6 @@
 // Signs in, lays out the bar, the menu and the page, and asks for the peer's status every second.
 import {get} from './api.js';
+import {showDoubts} from './commit.js';
 import {button, digits, html, note, problem} from './dom.js';
 import {announce} from './notice.js';
 import {present} from './page.js';
@@ -59,7 +60,8 @@ function run(network) {
   const nav = html('nav');
   document.body.replaceChildren(bar.element, nav, main);
   let definition;
-  let state;
+  let state = {outages: 0};
+  let isAway = false;
   let tellPage;
 
   function open() {
@@ -89,18 +91,23 @@ function run(network) {
     layOut();
   }
 
+  function fail(message) {
+    isAway = true;
+    bar.fail(message);
+  }
+
   async function poll() {
-    const overdue = setTimeout(() => bar.fail(`${PEER} is not answering.`), PATIENCE_MS);
+    const overdue = setTimeout(() => fail(`${PEER} is not answering.`), PATIENCE_MS);
     try {
       const status = await get('/v1/status');
       await followDefinition(status.definition);
-      bar.show(status);
       held.textContent = status.held ? digits(status.held) : '';
-      state = JSON.stringify(status);
-      tellPage(state);
+      state = {status: JSON.stringify(status), outages: state.outages + (isAway ? 1 : 0)};
+      isAway = false;
+      bar.show(status, tellPage(state));
     } catch (error) {
       clearTimeout(overdue);
-      bar.fail(error.status === 401 ? REFUSED : error.message);
+      fail(error.status === 401 ? REFUSED : error.message);
       if (error.status === 401) {
         await signInAgain();
         definition = null;
@@ -119,6 +126,7 @@ function run(network) {
     announce();
     open();
   });
+  showDoubts();
   layOut();
   poll();
 }

@@ -1,4 +1,5 @@
 // Shows the view that the address names, and loads it again when the peer's state has changed.
+import {doubts} from './commit.js';
 import {conflictsView} from './conflicts.js';
 import {html, problem} from './dom.js';
 import {holdsView} from './holds.js';
@@ -13,6 +14,12 @@ const LEAST_GAP_MS = 900;
 /** A slow view, such as a filter on a large table, is followed by a pause this many times as long. */
 const REST = 4;
 
+/** A peer that has restarted between two looks may have the same status over other rows. */
+const MOST_AGE_MS = 5000;
+
+/** A page that is this much older than a change cannot pass for the present. */
+const LAG_MS = 8000;
+
 /**
  * A view is a `head` that stays, and a `load` that gives the part that changes with the data. It is loaded again when
  * this peer's status has changed, or all the time if it `isLive`. A `load` that takes long may `draw` what it has so far,
@@ -20,13 +27,18 @@ const REST = 4;
  */
 const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
-/** Fills `main`, and returns the function to call with each state of the peer, which may be any text. */
+/**
+ * Fills `main`, and returns the function to call with each state of the peer, which tells whether the page lags behind that.
+ * A state is its `status` as any text, and the number of `outages` that have ended.
+ */
 export function present(main, network, firstState) {
   const content = html('div');
   let view;
   let drawn = null;
   let state = firstState;
-  let loadedState;
+  /** The state in which the latest load began, with its `start`; and the same of the latest that has ended. */
+  let loading;
+  let shown = {...state, start: performance.now()};
   let latest = 0;
   let restsUntil = 0;
 
@@ -44,7 +56,7 @@ export function present(main, network, firstState) {
       drawn = loaded.cloneNode(true);
       replace(content, loaded);
     }
-    loadedState = state;
+    loading = {...state, start};
     restsUntil = Infinity;
     let isWorthRetrying = false;
     await draw(await view.load({draw, isOutdated}).catch(error => {
@@ -52,23 +64,28 @@ export function present(main, network, firstState) {
       return problem(error.message);
     }));
     if (isOutdated()) return;
-    if (isWorthRetrying) loadedState = null;
-    // Waiting in vain is no sign of a slow view.
+    shown = isWorthRetrying ? {...loading, status: null} : loading;
     restsUntil = start + Math.max(LEAST_GAP_MS, isWorthRetrying ? 0 : (1 + REST) * (performance.now() - start));
   }
 
+  const notices = html('div', {class: 'notices'}, doubts, notice);
   try {
     const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
     view = VIEWS[name](network, refresh, ...parts);
-    main.replaceChildren(view.head, notice, content);
+    main.replaceChildren(view.head, notices, content);
   } catch {
-    main.replaceChildren(notice, problem('There is no such page.'));
+    main.replaceChildren(notices, problem('There is no such page.'));
     return () => {};
   }
   refresh();
   return newState => {
     state = newState;
-    if ((state !== loadedState || view.isLive) && performance.now() >= restsUntil) refresh();
+    const age = performance.now() - shown.start;
+    const isChanged = state.status !== shown.status || state.outages !== shown.outages;
+    // Waiting for a peer that was away is no sign of a slow view.
+    const isRested = performance.now() >= restsUntil || state.outages !== loading.outages;
+    if ((isChanged || view.isLive || age > MOST_AGE_MS) && isRested) refresh();
+    return isChanged && age > LAG_MS;
   };
 }
 

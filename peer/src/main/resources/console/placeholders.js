@@ -15,7 +15,8 @@ export async function namePlaceholders(network, element, {hasHeldRows = false} =
     if (!unnamed.size) return;
     const names = await lookUp(network, [...unnamed.keys()], hasHeldRows).catch(() => new Map());
     for (const [id, marks] of unnamed) {
-      for (const mark of marks) {
+      // Another call may have been given the same element meanwhile.
+      for (const mark of marks.filter(({dataset}) => dataset.placeholder)) {
         delete mark.dataset.placeholder;
         if (names.has(id)) mark.after(html('span', {class: 'known'}, ' (', showCells(names.get(id)), ')'));
       }

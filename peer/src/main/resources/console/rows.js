@@ -37,6 +37,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
     after = row ? keyOf(row) : '';
     const here = address('table', name, typed, after && JSON.stringify(after));
     if (here !== location.hash) history.pushState(null, '', here);
+    scrollTo(0, 0);
     refresh();
   }
 

@@ -19,6 +19,8 @@ export function statusBar({peer, may_write: mayWrite}) {
   let isReturning = false;
   let switchedAt = 0;
   let clearing;
+  // The bar stays in sight, and what else must do so stands under it.
+  new ResizeObserver(() => document.documentElement.style.setProperty('--bar', `${element.offsetHeight}px`)).observe(element);
 
   async function setOffline() {
     const offline = toggle.checked;
@@ -36,7 +38,7 @@ export function statusBar({peer, may_write: mayWrite}) {
     switchedAt = performance.now();
   }
 
-  function show(status) {
+  function show(status, isPageLagging) {
     const live = status.links.filter(link => link.connected);
     const behind = total(live, 'backlog') + total(live, 'incoming');
     mostBehind = behind && Math.max(mostBehind, behind);
@@ -48,8 +50,8 @@ export function statusBar({peer, may_write: mayWrite}) {
     // A status that was asked for just before the switch moved must not move it back.
     if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
     const {mood, phrases} = summarise(status, isReturning);
-    element.className = mood;
-    summary.textContent = phrases.join(' · ');
+    element.className = mood || (isPageLagging ? 'waiting' : '');
+    summary.textContent = [...isPageLagging ? ['This page is slow to load, and may be out of date'] : [], ...phrases].join(' · ');
   }
 
   function fail(message) {

@@ -4,7 +4,7 @@ import {form, html} from './dom.js';
 /** Without a name, this peer is meant. */
 export const tokenOf = (peer = '') => sessionStorage.getItem(`token ${peer}`);
 
-export const forgetTokens = () => sessionStorage.clear();
+export const forgetTokens = () => Object.keys(sessionStorage).filter(name => name.startsWith('token ')).forEach(name => sessionStorage.removeItem(name));
 
 /** Asks for a token, keeps it and calls `done`. */
 export function tokenForm(attributes, peer, label, done, ...rest) {

@@ -1,5 +1,6 @@
 // Cells as people read and type them.
 import {html, shorten} from './dom.js';
+import {isNumber, rounded} from './numbers.js';
 
 export const isPlaceholder = value => value?.placeholder !== undefined;
 
@@ -51,6 +52,13 @@ const blanks = run => run && html('span', {
 /** Such as "student 7, course L101". */
 export const showCells = cells => Object.entries(cells).map(([name, value], i) => [i > 0 && ', ', `${name} `, show(value)]);
 
+export const tellCells = cells => html('span', {}, showCells(cells)).textContent;
+
+/** A line for each cell that differs between two states of a row. */
+export const differences = (before, after) => Object.keys(before)
+  .filter(name => JSON.stringify(before[name]) !== JSON.stringify(after[name]))
+  .map(name => html('span', {class: 'difference'}, `${name} was `, show(before[name]), ', and is now ', show(after[name])));
+
 /** Empty parts at the end are left out. */
 export const address = (...parts) => `#${parts.map(encodeURIComponent).join('/').replace(/\/+$/, '')}`;
 
@@ -62,22 +70,13 @@ export const tableLink = table => address('table', table);
 export const rowLink = ({table, key}, site = '') =>
   html('a', {href: site + whyLink(table, key), target: site ? '_blank' : null}, `${table}: `, showCells(key));
 
-export const scaleOf = column => Number(column.type.match(/^DECIMAL\(\d+,(\d\d?)\)/)?.[1]);
-
-export const isRounded = (typed, column) => typed.match(/\.(\d*?)0*$/)?.[1].length > scaleOf(column);
-
 /** What was typed for a column that is not a text, as the API takes it. */
 export function parse(typed, column) {
   if (column.type === 'BOOLEAN') return typed === 'true';
   if (column.type === 'DATE' || column.type === 'TIMESTAMP') return typed.trim();
   const digits = typed.trim().replace(/^(-?)0+(?=\d)/, '$1');
-  if (!/^-?\d+(\.\d+)?(e[-+]?\d+)?$/i.test(digits)) {
-    throw new Error(`${column.name} takes a number such as 8 or 8.5, not “${typed}”.`);
-  }
+  if (!isNumber(digits)) throw new Error(`${column.name} takes a number such as 8 or 8.5, not “${typed}”.`);
   // 7.000 may be seven thousand.
   if (column.type === 'INTEGER' && digits.includes('.')) throw new Error(`${column.name} takes a whole number, not ${digits}.`);
-  const scale = scaleOf(column);
-  return JSON.rawJSON(isRounded(digits, column)
-    ? new Intl.NumberFormat('en', {useGrouping: false, maximumFractionDigits: scale}).format(digits)
-    : digits);
+  return JSON.rawJSON(rounded(digits, column) ?? digits);
 }

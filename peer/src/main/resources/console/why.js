@@ -9,12 +9,12 @@ export function whyView(network, refresh, table, keyJson) {
   const key = parseJson(keyJson);
   const draw = provenance(network, refresh);
 
-  const line = (source, {key, row}) => [
+  const line = (source, explanation) => [
     source.column ?? html('em', {}, 'the row itself'),
     source.column && show(source.value),
     tag(source.state),
     [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, new Date(source.time).toLocaleString())],
-    reason(network, {table, key, row}, source, refresh),
+    reason(network, explanation, source, refresh),
   ];
 
   async function load() {

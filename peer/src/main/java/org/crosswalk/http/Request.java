@@ -1,5 +1,7 @@
 package org.crosswalk.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -22,6 +24,18 @@ record Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, b
     /** The codec drops the body of any answer to it, but a {@link Reply.Stream} must not be started. */
     boolean isHead() {
         return method.equals(HttpMethod.HEAD);
+    }
+
+    /** The same, with the parameters that its body has. */
+    Request asForm() {
+        allowParameters();
+        QueryStringDecoder form = new QueryStringDecoder(new String(body, UTF_8), false);
+        try {
+            var _ = form.parameters();
+        } catch (IllegalArgumentException _) {
+            throw ApiError.malformed("the body must be URL-encoded, as the parameters of an address are");
+        }
+        return new Request(method, form, headers, body);
     }
 
     /** A misspelt parameter would otherwise be ignored, and the answer would look right. */

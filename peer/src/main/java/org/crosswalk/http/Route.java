@@ -31,6 +31,11 @@ record Route(String method, String path, Keyring.Access needs, Endpoint endpoint
                         new Reply.Body(200, "text/plain", Unpooled.EMPTY_BUFFER, headers)));
     }
 
+    /** A read whose parameters come as the body, since a key may be longer than an address has room for. */
+    static Route withForm(String path, Endpoint endpoint) {
+        return new Route("POST", path, Keyring.Access.READ, request -> endpoint.answer(request.asForm()));
+    }
+
     /** HEAD is a GET whose body is left out. */
     List<String> methods() {
         return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.crosswalk.credentials.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 
 @Timeout(240)
@@ -83,6 +84,22 @@ class ConsoleAcrossPeersTest extends WithConsortium {
         }
         registry.commit("north", "UPDATE exam SET grade = 9");
         assertThat(registry.rows("west", "SELECT * FROM result")).containsExactly("1,LAW1,A");
+    }
+
+    @Test
+    @ExpectedToFail("an explanation does not read the versions that a row has archived")
+    void anOverrideOfAGradeThatWasOftenCorrectedIsListed() throws IOException {
+        registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 1)");
+        for (int grade = 2; grade <= 6; grade++) {
+            registry.commit("north", "UPDATE exam SET grade = " + grade);
+        }
+        registry.commit("south", "UPDATE exam SET mark = 95");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry, "south");
+            browser.click("Conflicts");
+            browser.awaitText(".note", "which is all");
+            assertThat(browser.texts("tr")).anyMatch(line -> line.matches(".*mark9560.*overridden.*Undo"));
+        }
     }
 
     @Test

@@ -138,7 +138,7 @@ class ConsoleEditorTest extends AtTheOffice {
 
         browser.click("Add a row");
         browser.type("[name=name]", "Di\n");
-        browser.awaitMatch("dialog .problem", "^id must be filled in.$");
+        browser.awaitMatch("dialog .problem", "^Nothing was saved. id must be filled in.$");
         browser.click("Cancel");
 
         registry.commit("home", "INSERT INTO result VALUES (1, 'LAW1', 11)");
@@ -151,7 +151,7 @@ class ConsoleEditorTest extends AtTheOffice {
         browser.click("Edit");
         browser.type("[name=" + column + "]", typed + "\n");
         browser.awaitText("dialog .problem", "");
-        assertThat(browser.texts("dialog .problem")).containsExactly(words);
+        assertThat(browser.texts("dialog .problem")).containsExactly("Nothing was saved. " + words);
         browser.click("Cancel");
     }
 }

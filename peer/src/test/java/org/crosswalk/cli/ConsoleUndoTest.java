@@ -86,16 +86,39 @@ class ConsoleUndoTest extends WithRegistry {
     }
 
     @Test
+    void itNamesEveryValueThatItTakesBack() {
+        registry.commit("north", "INSERT INTO exam VALUES (2, '2025-06-30', 71)");
+        registry.commit("west", "UPDATE result SET band = 8, note = 'late' WHERE id = 2");
+        String undo = "[data-seen*=late] button";
+        browser.clickOn(undo);
+        assertThat(browser.awaitQuestion().getText()).contains("band 8", "note late");
+        browser.awaitQuestion().dismiss();
+        assertThat(registry.rows("west", "SELECT band FROM result WHERE id = 2"))
+                .containsExactly("8");
+        browser.clickOn(undo);
+        browser.awaitQuestion().accept();
+        browser.awaitMatch(".notices", "Undone in .*band was 8, and is now 7.*note was late");
+    }
+
+    @Test
+    void aLostAnswerLeavesADoubtThatOutlastsItsButton() {
+        browser.intercept("/v1/transactions", "await send(); throw new Error();");
+        browser.click("Undo");
+        browser.awaitText(".note", "None found");
+        browser.awaitMatch("main .problem", "It is not known whether your edit of result id 1.* was undone");
+    }
+
+    @Test
     void itsRefusalStaysOnALivePage() {
         browser.clickOn("td a");
         browser.awaitText("th", "Entered in");
-        browser.intercept(
-                "/v1/",
-                "if (url.includes('transactions')) throw new Error(); if (url.includes('why')) window.loads++;");
+        browser.intercept("/v1/", """
+                if (url.includes('transactions')) return Response.json({error: {code: 'overloaded', message: 'Busy.'}}, {status: 503});
+                if (url.includes('why')) window.loads++;""");
         browser.click("Undo");
-        browser.awaitText("main .problem", "does not answer");
+        browser.awaitText("main .problem", "Busy.");
         browser.driver.executeAsyncScript(
                 "window.loads = 0; const wait = () => loads > 2 ? arguments[0]() : setTimeout(wait, 50); wait()");
-        assertThat(browser.texts("main .problem")).containsExactly("The peer does not answer.");
+        assertThat(browser.texts("main .problem")).containsExactly("Nothing was undone. Busy.");
     }
 }
