@@ -14,3 +14,6 @@ Each was found by a tester's script. None was fixed in the core.
 | A half close, a whole address as target, HTTP/1.0 with keep-alive | All are served | A half close looks like a client that has gone, so it still ends a change stream |
 | A date beside a text with an offset | The offset is dropped where the other side is a date | Casting the text to a date, as PostgreSQL does, would make 4 March equal to its noon, which it is not today |
 | An old export, after a fill in a foreign key of several columns | `Upserts` asks what the placeholder stands for now | Sending the whole foreign key would enter its other columns as the peer's own values. A client of the API that sends a part of such a key is still refused |
+
+**Sheets as people save them.** Two small sheets were written again in 122 ways, and imported. No number, date or row was misread in silence. A no-break space inside a name is kept, as it
+should be in a user's text. A further column, a row of units or totals, and dates that read both ways are refused with their line and cause.

@@ -1,12 +1,17 @@
 package org.crosswalk.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.crosswalk.client.PeerClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export with a placeholder in a foreign key of several columns, imported after the id has been filled in. */
 @Timeout(120)
@@ -24,6 +29,19 @@ class OldExportsTest extends WithRegistry {
         registry.commit("west", "UPDATE course SET id = 17");
 
         assertThat(registry.ok("import", "west", "thesis", file, "--upsert")).contains("Nothing was committed");
+        assertThat(registry.rows("west", "SELECT * FROM thesis")).containsExactly("1,17,1");
+    }
+
+    @Test
+    @ExpectedToFail("the peer takes the columns of a reference that an upsert leaves out from their defaults")
+    void aClientThatSendsAPartOfTheReferenceIsFollowedToo() throws IOException {
+        registry.commit("north", "INSERT INTO thesis VALUES (1, 'A')");
+        PeerClient west = PeerClient.of(registry.folder, registry.network.peer("west"));
+        JsonNode course = west.query(List.of("SELECT course FROM thesis")).at("/0/rows/0/0");
+        registry.commit("west", "UPDATE course SET id = 17");
+
+        west.commit("""
+                {"edits": [{"op": "upsert", "table": "thesis", "row": {"id": 1, "course": %s}}]}""".formatted(course).getBytes(UTF_8));
         assertThat(registry.rows("west", "SELECT * FROM thesis")).containsExactly("1,17,1");
     }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SheetTest {
     private static final Table GRADE = NetworkReader.read(Map.of(
@@ -255,6 +256,15 @@ class SheetTest {
                 .hasSize(1);
         assertThat(lines("student_id,mark,name\n1,8,5,\n2,7.5,6,\n".getBytes(UTF_8), PLAIN))
                 .containsExactly("1|5|8.000", "2|6|7.500");
+    }
+
+    @Test
+    @ExpectedToFail("two texts are taken for one only where a space follows a comma")
+    void aBareCommaInTheNameOnEveryRowIsRefused() {
+        SheetOptions options =
+                new SheetOptions(UTF_8, Map.of("Room", ""), null, null, null, null, SheetOptions.Mode.INSERT);
+        assertThatThrownBy(() -> lines("student_id,name,Room\n1,Oak,Ula,\n".getBytes(UTF_8), options))
+                .isInstanceOf(SheetException.class);
     }
 
     @Test
