@@ -3,7 +3,7 @@ package org.crosswalk.cores;
 import java.util.Locale;
 import java.util.function.Function;
 import org.crosswalk.completion.Limits;
-import org.crosswalk.core.engine.DiskState;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.engine.Coroutine;
 import org.crosswalk.engine.Engine;

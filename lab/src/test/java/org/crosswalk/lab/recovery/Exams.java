@@ -1,5 +1,6 @@
 package org.crosswalk.lab.recovery;
 
+import org.crosswalk.cores.CoreKind;
 import com.google.common.base.Splitter;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
-import org.crosswalk.recovery.Reset;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Space;
@@ -63,7 +63,7 @@ final class Exams {
 
     MemoryStore backUp(String peer) {
         MemoryStore backup = host(peer).disk().copy();
-        Reset.markRestored(backup);
+        CoreKind.chosen().markRestored(backup);
         return backup;
     }
 

@@ -3,6 +3,7 @@ package org.crosswalk.lab.recovery;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.crosswalk.cores.CoreKind;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.definition.NetworkReader;
@@ -15,7 +16,6 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.recovery.Reset;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +65,7 @@ class UnluckyIdsTest {
         cluster.runUntilQuiet();
         MemoryStore backup = laptop.disk().copy();
         if (isRestored) {
-            Reset.markRestored(backup);
+            CoreKind.chosen().markRestored(backup);
         }
         laptop.restore(backup);
         laptop.start();

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.deposits.Neighbour;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,20 +16,17 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 
 /** One neighbour: a durable FIFO each way, and the state of the connection. */
-public final class Link {
+public final class Link implements Neighbour {
     static final int HELLO = 0,
             PAGE = 1,
             WANT = 2,
-            DEPOSIT = 3,
-            KEPT = 4,
-            RETURN = 5,
-            RETURNED = 6,
+            DEPOSITS = 3,
             MESSAGE = 7,
             ANSWER = 8,
             REFINE = 9,
             FLOOR = 10,
             WORD = 11;
-    static final int PASS = 12, PASSED = 13, HIDES = 14;
+    static final int HIDES = 14;
 
     /** A message that is kept until all that it has caused has arrived. Its body is on disk. */
     static final class Entry {
@@ -103,7 +101,6 @@ public final class Link {
     /** Those that are neither taken nor stuck. */
     final Deque<Paced> paced = new ArrayDeque<>(0);
 
-    boolean mayHaveRewrites = true;
     /** When it is next told which waves this peer hides, if there is a frame anyway. */
     long hidesDueMs;
 
@@ -133,15 +130,6 @@ public final class Link {
     Encoder out;
     Encoder messages;
     boolean owesHello;
-    /** By origin, the last deposit that is not acknowledged. */
-    final Map<Integer, Tau> owedKept = new TreeMap<>();
-    /** How far it has been asked to pass this peer's log on, how far it has asked that of this peer, and has been told that it is done. */
-    Tau askedToPass = Tau.NONE, toPass = Tau.NONE, toldPassed = Tau.NONE;
-    /** How much of its deposits it has been given back, and is being given; and how much it has returned. See {@link Deposits#SOME}. */
-    int givenBack = Deposits.ALL, givingBack, returned;
-
-    byte[] lastGivenBack;
-    public boolean hasSupplied;
 
     Link(String name, int peer, int index, Batch batch) {
         this.name = name;
@@ -190,9 +178,56 @@ public final class Link {
         return out.octet(section);
     }
 
-    public boolean hasReturnedLog() {
-        return isClosed || returned == Deposits.ALL;
+    @Override
+    public String name() {
+        return name;
     }
+
+    @Override
+    public int peer() {
+        return peer;
+    }
+
+    @Override
+    public int index() {
+        return index;
+    }
+
+    @Override
+    public boolean isLaptop() {
+        return isLaptop;
+    }
+
+    @Override
+    public boolean isRetired() {
+        return isClosed;
+    }
+
+    @Override
+    public boolean isGreeted() {
+        return isGreeted;
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return isRecovering;
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return sent < lastSeq;
+    }
+
+    @Override
+    public int frameBytes() {
+        return (out == null ? 0 : out.size()) + (messages == null ? 0 : messages.size());
+    }
+
+    @Override
+    public Encoder sayOfDeposits() {
+        return say(DEPOSITS);
+    }
+
 
     void notePacedTaken(long upTo) {
         while (!paced.isEmpty() && paced.peek().seq <= upTo) {
@@ -207,9 +242,6 @@ public final class Link {
         follows.values().forEach(Pages.Follower::leave);
         follows.clear();
         out = messages = null;
-        owedKept.clear();
         words.clear();
-        askedToPass = toPass = toldPassed = Tau.NONE;
-        givenBack = Deposits.ALL;
     }
 }

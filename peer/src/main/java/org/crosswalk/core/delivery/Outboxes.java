@@ -1,5 +1,7 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.deposits.OwnLog;
+import org.crosswalk.core.deposits.Deposits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -355,7 +357,7 @@ public final class Outboxes {
                 : !isWard || meta.isRecovering
                         ? Tau.NONE
                         : unlaunched.isEmpty()
-                                ? Deposits.lastWave(batch, meta)
+                                ? OwnLog.lastWave(batch, meta)
                                 : unlaunched.first().previous();
         byte[] body = new Message(
                         flags | (isWard && isOwnRoot(cause) ? Message.FIRST : 0), wave, launched, rests, changes)
@@ -553,7 +555,7 @@ public final class Outboxes {
         }
         for (Map.Entry<Integer, Sealing> each : sealings.entrySet()) {
             Tau launched = each.getKey() == plan.self
-                    ? isWard ? Tau.NONE : Deposits.lastWave(batch, meta)
+                    ? isWard ? Tau.NONE : OwnLog.lastWave(batch, meta)
                     : meta.repair.isSome() ? Tau.NONE : each.getValue().launched;
             Tau upTo = Tau.min(launched, deposits.lastSealable(each.getKey()));
             TreeSet<Tau> unanswered = each.getValue().unanswered;

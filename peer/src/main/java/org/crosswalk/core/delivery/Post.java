@@ -1,5 +1,7 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.lineage.Runs;
+import org.crosswalk.core.deposits.Deposits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +47,7 @@ public final class Post {
 
     public boolean hasMetNeighbour;
     public long nowMs;
+    public long wallMs;
     public long wakeAtMs;
     private final Plan plan;
     private final Batch batch;
@@ -72,7 +75,7 @@ public final class Post {
             link.isWard = isWardOf(name, plan.peers.get(plan.self));
             link.isLaptop = link.isWard;
             link.edition = editions.get(name);
-            link.isClosed = link.hasSupplied = plan.atlas.numbers.fate(link.peer) != Numbers.Fate.IN_FORCE;
+            link.isClosed = plan.atlas.numbers.fate(link.peer) != Numbers.Fate.IN_FORCE;
             isWard |= neighbours.size() == 1 && isWardOf(plan.peers.get(plan.self), name);
         }
         pages = new Pages(
@@ -81,7 +84,7 @@ public final class Post {
                 origin -> origin == Tau.EDITIONS
                         || plan.atlas.numbers.fate(origin) != Numbers.Fate.IN_FORCE
                                 && !plan.atlas.numbers.isLaptop(plan.peers.get(origin)));
-        deposits = new Deposits(plan.self, batch, meta, links, peerKey, () -> nowMs);
+        deposits = new Deposits(plan.self, batch, meta, links, peerKey, () -> nowMs, () -> wallMs);
         outboxes = new Outboxes(plan, batch, meta, links, pages, isWard);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(batch, pages);
@@ -95,10 +98,7 @@ public final class Post {
     /** Frees what is queued for a retired neighbour. What it kept of this peer's log goes to another. */
     public void close(Link link) {
         outboxes.closeTaken(link, Long.MAX_VALUE, Set.of(), 0);
-        links.stream()
-                .filter(other -> !other.isClosed)
-                .min(java.util.Comparator.comparing(other -> other.isLaptop))
-                .ifPresent(deposits::owe);
+        deposits.gone(link);
     }
 
     public void saveLinks() {
@@ -164,18 +164,11 @@ public final class Post {
             case Link.FLOOR -> horizon.read(link, in, nowMs);
             case Link.HIDES -> rewrites.drop(link, in.number(), in.tau());
             case Link.WANT -> pages.mention(link, in.tau());
-            case Link.DEPOSIT -> {
-                deposits.keep(link, in.tau(), in.bytes());
-                link.isChanged = outboxes.mustSync = true;
+            case Link.DEPOSITS -> {
+                if (deposits.read(link, in)) {
+                    link.isChanged = outboxes.mustSync = true;
+                }
             }
-            case Link.KEPT -> deposits.kept(link, in.tau());
-            case Link.PASS -> {
-                deposits.pass(link, in.tau(), in.tau());
-                outboxes.mustSync = true;
-            }
-            case Link.PASSED -> deposits.passed(in.tau());
-            case Link.RETURN -> deposits.takeBack(in.tau(), in.bytes());
-            case Link.RETURNED -> link.returned = Math.max(link.returned, in.integer());
             case Link.MESSAGE -> link.inbox.add(new Link.Incoming(in.number(), in.octet(), in.bytes()));
             case Link.ANSWER -> {
                 Entry entry = outboxes.entry(link, in.number());
@@ -199,8 +192,7 @@ public final class Post {
                 .number(link.taken)
                 .number(link.heardRun)
                 .number(link.heardSerial)
-                .number(meta.isRecovering ? Long.MAX_VALUE : link.deferred)
-                .flag(meta.isRecovering && !link.hasReturnedLog());
+                .number(meta.isRecovering ? Long.MAX_VALUE : link.deferred);
         pages.writeHello(out.list(outboxes.owed(link), id -> out.number(id == 0 ? link.sweepSeq : id)));
         return out.toBytes();
     }
@@ -215,12 +207,11 @@ public final class Post {
         boolean knowsMe = myLife == meta.life;
         meta.clock = Math.max(meta.clock, in.number());
         long taken = in.number();
-        long run = in.number();
-        boolean hasHadIt = in.number() < (run == meta.run || run == 0 ? Long.MAX_VALUE : batch.counter("run " + run));
+        boolean hasHadIt = Runs.hasHad(batch, meta, myLife, in.number(), in.number());
         long deferred = in.number();
         hasMetNeighbour = true;
         boolean isSame = life == link.life;
-        if (!meta.isRecovering && (myLife > meta.life || knowsMe && !hasHadIt)) {
+        if (!hasHadIt) {
             isOldCopy = true;
             return;
         }
@@ -239,13 +230,12 @@ public final class Post {
         }
         link.progressMs = nowMs;
         link.isRecovering = deferred == Long.MAX_VALUE;
-        link.givenBack = link.givingBack = in.flag() ? 0 : Deposits.ALL;
         Set<Long> owed = new HashSet<>(in.list(in::number));
         link.entries.values().forEach(entry -> entry.isInWindow = false);
         outboxes.closeTaken(link, taken, owed, deferred);
         link.windowWeight = 0;
         pages.readHello(link, in);
-        if (!meta.isRecovering && deposits.hasForgotten(pages.markAt(link, plan.self))) {
+        if (!meta.isRecovering && deposits.log().lacks(pages.markAt(link, plan.self))) {
             isOldCopy = true;
             return;
         }
@@ -349,9 +339,6 @@ public final class Post {
             if (link.isGreeted) {
                 sendMessages(link);
             }
-            if (link.isGreeted && link.givenBack < Deposits.ALL && deposits.giveBack(link)) {
-                wakeAtMs = nowMs;
-            }
         }
         wakeAtMs = Math.min(wakeAtMs, deposits.send());
         wakeAtMs = Math.min(wakeAtMs, pages.tell(nowMs));
@@ -380,7 +367,7 @@ public final class Post {
      * Each move of the horizon lets one more window in. Else each would wait for history to be rewritten, only to rewrite it again.
      */
     private void sendMessages(Link link) {
-        if (!deposits.sendOwed(link)) {
+        if (!deposits.sendRefill(link)) {
             return;
         }
         int window = limits.unsealedRows() / 2;
@@ -425,7 +412,7 @@ public final class Post {
         Tau launched = header.tau();
         if (link.isLaptop) {
             pages.allow(link, wave, launched);
-        } else if (outboxes.isWard && !deposits.sendOwnUpTo(link, launched)) {
+        } else if (outboxes.isWard && !(launched.isNone() || deposits.sendAhead(link, launched))) {
             return false;
         }
         for (Tau stamp : header.taus()) {
@@ -444,14 +431,13 @@ public final class Post {
     private void frame(Link link, List<Ready.Frame> frames) {
         boolean owes = link.openDebts > 0
                 || link.taken > link.toldTaken
-                || !link.owedKept.isEmpty()
+                || deposits.owesConfirmation(link)
                 || !link.inbox.isEmpty()
                 || link.isWard && outboxes.isSealingFor(link);
         boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
-                || !link.owedKept.isEmpty() && link.openDebts == 0 && !(link.isWard && outboxes.isSealingFor(link));
+                || deposits.owesConfirmation(link) && link.openDebts == 0 && !(link.isWard && outboxes.isSealingFor(link));
         if (link.out != null || link.messages != null || isUrgent || owes && nowMs >= link.sentMs + HEARTBEAT_MS) {
-            link.owedKept.values().forEach(stamp -> link.say(Link.KEPT).tau(stamp));
-            link.owedKept.clear();
+            deposits.confirm(link);
             if (nowMs >= link.hidesDueMs && !meta.isRecovering) {
                 link.say(Link.HIDES).number(link.taken).tau(pages.listener.firstHidden());
                 link.hidesDueMs = nowMs + HIDES_EVERY_MS;
@@ -463,7 +449,7 @@ public final class Post {
                     .number(meta.life)
                     .number(link.life)
                     .number(meta.run)
-                    .number(meta.serial)
+                    .number(meta.version())
                     .number(link.taken)
                     .number(
                             link.inbox.isEmpty()

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ public final class Rewrites {
 
     private final Batch batch;
     private final Pages pages;
+    /** The links for which nothing is kept, which spares a scan. */
+    private final BitSet hasNone = new BitSet();
 
     Rewrites(Batch batch, Pages pages) {
         this.batch = batch;
@@ -42,7 +45,7 @@ public final class Rewrites {
 
     /** After the message, if there is one, has been queued. */
     public void keep(Link link, long serial, Message rewrites) {
-        link.mayHaveRewrites = true;
+        hasNone.clear(link.index);
         batch.put(
                 prefix(link).fixed64(serial),
                 new Encoder().number(link.lastSeq).tau(rewrites.wave()).bytes(rewrites.encode()));
@@ -61,21 +64,25 @@ public final class Rewrites {
 
     /** The neighbour has taken so many messages, and hides no wave before this one. */
     void drop(Link link, long taken, Tau firstHidden) {
-        List<byte[]> keys = new ArrayList<>();
-        if (link.mayHaveRewrites) {
-            link.mayHaveRewrites = false;
-            batch.scan(prefix(link), prefix(link), (key, record) -> {
-                Decoder in = new Decoder(record);
-                long seq = in.number();
-                Tau wave = in.tau();
-                link.mayHaveRewrites = seq > taken
-                        || wave.isAtLeast(firstHidden)
-                        || !pages.isSealed(wave)
-                        || pages.isStuck(wave)
-                        || keys.size() == MOST_DROPPED;
-                return !link.mayHaveRewrites && keys.add(key);
-            });
+        if (hasNone.get(link.index)) {
+            return;
         }
-        keys.forEach(key -> batch.delete(new Encoder().raw(key)));
+        hasNone.set(link.index);
+        List<byte[]> keys = new ArrayList<>();
+        batch.scan(prefix(link), prefix(link), (key, record) -> {
+            Decoder in = new Decoder(record);
+            long seq = in.number();
+            Tau wave = in.tau();
+            if (seq > taken || wave.isAtLeast(firstHidden) || !isSettled(wave) || keys.size() == MOST_DROPPED) {
+                hasNone.clear(link.index);
+                return false;
+            }
+            return keys.add(key);
+        });
+        keys.forEach(batch::delete);
+    }
+
+    private boolean isSettled(Tau wave) {
+        return pages.isSealed(wave) && !pages.isStuck(wave);
     }
 }

@@ -1,5 +1,8 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.core.lineage.StampClock;
+import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.lineage.Runs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -60,8 +63,9 @@ final class Core implements Post.Taker {
     final Recovery recovery;
     final IdBlocks idBlocks;
     final IdMaker ids;
+    final Runs runs;
+    final StampClock clock;
     final boolean isRestored;
-    long wallMs;
     long claimsSent;
     int lastRound;
 
@@ -72,10 +76,9 @@ final class Core implements Post.Taker {
         this.limits = limits;
         batch = new Batch(store);
         meta = new Meta(batch);
-        meta.series = meta.series == 0 ? nonce >>> 2 | 1 : meta.series;
-        batch.setCounter("run " + meta.run, meta.serial + 1);
-        meta.run = nonce >>> 36 | 1;
+        runs = new Runs(batch, meta, nonce);
         isRestored = DiskState.isRestored(batch);
+        clock = new StampClock(plan.self, meta, isRestored);
         replay = new Replay(plan, batch, limits);
         replay.serial = meta.serial;
         rows = replay.rows;
@@ -101,14 +104,6 @@ final class Core implements Post.Taker {
         meta.serial = replay.serial;
         meta.save(batch);
         batch.commit();
-    }
-
-    Tau drawStamp(boolean isRepair) {
-        do {
-            meta.clock = Math.max(meta.clock + 1, Tau.clockAt(wallMs));
-        } while (Tau.stamp(meta.clock, 0).isRepair() != isRepair);
-        meta.lastStamp = Tau.stamp(meta.clock, plan.self);
-        return meta.lastStamp;
     }
 
     Editor editor() {
@@ -137,7 +132,7 @@ final class Core implements Post.Taker {
         if (!(intake instanceof Intake.Accepted accepted)) {
             return ((Intake.Refused) intake).refusal();
         }
-        Tau stamp = drawStamp(false);
+        Tau stamp = clock.forTransaction(post.wallMs);
         List<Change> changes;
         try {
             accepted.forEachChange(editor, editor::run);
@@ -187,7 +182,7 @@ final class Core implements Post.Taker {
             batch.put(Space.REQUEST.key().text(memo.id()), record);
             entry.text(memo.id()).bytes(record);
         }
-        post.deposits.log(stamp, entry.toBytes());
+        post.deposits.log().append(stamp, entry.toBytes());
     }
 
     @Override

@@ -45,11 +45,11 @@ final class OpenWaves {
     }
 
     /** Until a neighbour has supplied all, it keeps the rewrites itself. */
-    void note(Link link, Message message) {
+    void note(Link link, Message message, boolean hasSupplied) {
         if (!message.is(Message.CREDIT)) {
             message.changes().forEach(this::note);
         }
-        if (message.is(Message.CREDIT) || link.hasSupplied) {
+        if (message.is(Message.CREDIT) || hasSupplied) {
             for (Change change : Rewrites.among(message.changes(), link.peer, message.wave())) {
                 add(rewritten, message.wave(), Message.via(message.flags()), change)
                         .rests

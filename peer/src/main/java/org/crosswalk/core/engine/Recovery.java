@@ -1,5 +1,7 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.core.recovery.RepeatedRequests;
+import org.crosswalk.protocol.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,7 +13,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Debt;
-import org.crosswalk.core.delivery.Deposits;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Change;
@@ -28,13 +29,13 @@ import org.crosswalk.value.Tau;
  */
 final class Recovery {
     private static final String KEPT =
-            "" + Space.LOG.code + Space.REQUEST.code + Space.DEPOSIT.code + Space.ID_BLOCK.code + Space.META.code;
+            "" + Space.LOG.code + Space.REQUEST.code + Space.DEPOSIT.code + Space.ID_BLOCK.code + Space.META.code + Space.LOSS.code + Space.REPEAT.code;
 
     private static final int WHOLE = 1 << 30;
 
     private final Core core;
     private final Meta meta;
-    private final Set<Tau> replayed = new HashSet<>(Set.of(Tau.NONE));
+    private final RepeatedRequests requests;
     /** The recovering neighbours that have been sent all so far, each with the depth that it has been told. */
     private final Map<Link, Integer> resent = new LinkedHashMap<>();
     /** Through how many recovering peers all rows have come to each neighbour. */
@@ -51,6 +52,7 @@ final class Recovery {
     Recovery(Core core) {
         this.core = core;
         meta = core.meta;
+        requests = new RepeatedRequests(core.plan, core.batch);
         openWaves = new OpenWaves(core);
         core.post.links.stream().filter(link -> link.isClosed).forEach(link -> depths.put(link, WHOLE));
     }
@@ -79,6 +81,10 @@ final class Recovery {
         }
     }
 
+    Status.Rows repeatedRequests() {
+        return requests.status(core.post.wallMs);
+    }
+
     boolean takesMessages() {
         return !meta.isRecovering || hasItsLog;
     }
@@ -86,14 +92,14 @@ final class Recovery {
     /** It says nothing until it has all that the healthy neighbours can give. Half of a timeline would rewrite theirs, and the rest would do so again. */
     boolean isGathering() {
         return meta.isRecovering
-                && !(hasItsLog && core.post.links.stream().allMatch(link -> link.hasSupplied || link.isRecovering));
+                && !(hasItsLog && core.post.links.stream().allMatch(link -> depths.containsKey(link) || link.isRecovering));
     }
 
     List<String> waitingFor() {
         return !meta.isRecovering
                 ? List.of()
                 : core.post.links.stream()
-                        .filter(link -> !(hasItsLog ? depths.getOrDefault(link, 0) == WHOLE : link.hasReturnedLog()))
+                        .filter(link -> !(hasItsLog ? depths.getOrDefault(link, 0) == WHOLE : core.post.deposits.hasLogFrom(link)))
                         .map(link -> link.name)
                         .toList();
     }
@@ -103,7 +109,6 @@ final class Recovery {
         resent.remove(link);
         if (depths.getOrDefault(link, WHOLE) != WHOLE) {
             depths.remove(link);
-            link.hasSupplied = false;
         }
     }
 
@@ -142,9 +147,8 @@ final class Recovery {
     }
 
     void note(Link link, Message message) {
-        openWaves.note(link, message);
+        openWaves.note(link, message, depths.containsKey(link));
         if (message.is(Message.SUPPLIED)) {
-            link.hasSupplied = true;
             depths.merge(
                     link, message.rests().stream().map(Tau::round).findFirst().orElse(WHOLE), Math::max);
             message.rests().stream()
@@ -177,8 +181,8 @@ final class Recovery {
                     Space.LOG.key(),
                     (key, _) -> meta.clock =
                             Math.max(meta.clock, Decoder.ofKey(key).tau().clock()));
-            core.post.outboxes.begin(core.post.outboxes.root(meta.repair = core.drawStamp(true)));
-            core.batch.setTau(Deposits.LAST_REPAIR, meta.repair);
+            core.post.outboxes.begin(core.post.outboxes.root(meta.repair = core.clock.forRepair(core.post.wallMs)));
+            core.post.deposits.log().noteRepair(meta.repair);
         } else if (!hasItsLog) {
             replaySome();
         } else if (core.jobs.isEmpty()) {
@@ -188,7 +192,6 @@ final class Recovery {
         return true;
     }
 
-    /** An entry whose predecessor is lost is dropped: it was never sealed. */
     private void replaySome() {
         List<byte[][]> entries = new ArrayList<>();
         int[] bytes = {0};
@@ -201,18 +204,15 @@ final class Recovery {
         for (byte[][] entry : entries) {
             Tau stamp = lastRead = Decoder.ofKey(entry[0]).tau();
             Decoder in = new Decoder(entry[1]);
-            if (!replayed.contains(in.tau())) {
-                core.batch.delete(entry[0]);
-                continue;
-            }
-            replayed.add(meta.lastLogged = stamp);
+            in.tau();
+            meta.lastLogged = stamp;
             meta.logged++;
             for (Change change : in.list(() -> Change.read(in, stamp))) {
                 changes.add(change.at(core.plan.rels.get(change.head), change.feed, change.edit));
                 Arrays.stream(change.key).forEach(value -> core.idBlocks.noteEntered(value, core.batch));
             }
             if (in.hasMore()) {
-                core.batch.put(Space.REQUEST.key().text(in.text()), in.bytes());
+                requests.restore(in.text(), in.bytes(), core.post.wallMs);
             }
         }
         changes.forEach(openWaves::note);

@@ -48,7 +48,6 @@ public final class ThirdEngine implements Engine {
 
     private static final int EDITS_PER_TURN = 1_000;
     private static final int CHANGES_PER_TURN = 3_000;
-    private static final Status.Rows NO_ROWS = new Status.Rows(0, List.of());
 
     private final Plan plan;
     private final Identity identity;
@@ -125,7 +124,9 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {}
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        core.post.deposits.noteKeys(revocations, keyOf);
+    }
 
     @Override
     public void setOffline(boolean offline) {
@@ -145,7 +146,9 @@ public final class ThirdEngine implements Engine {
                 core.post.read(input.neighbour, input.frame);
             }
             if (core.post.isOldCopy || (core.isRestored && core.post.hasMetNeighbour)) {
+                long clock = core.meta.clock;
                 open(true);
+                core.meta.clock = clock;
                 mustSync |= begin(timeMs, wallMs);
                 inputs.clear();
                 connections.forEach(core.post::connected);
@@ -192,7 +195,7 @@ public final class ThirdEngine implements Engine {
 
     private boolean begin(long timeMs, long wallMs) {
         core.post.nowMs = timeMs;
-        core.wallMs = wallMs;
+        core.post.wallMs = wallMs;
         core.gate.beginTurn(timeMs, core.meta.isRecovering);
         if (!needsLife) {
             return false;
@@ -262,11 +265,11 @@ public final class ThirdEngine implements Engine {
                 isOffline,
                 core.holds.count() + core.gate.count(),
                 core.meta.placeholders,
-                NO_ROWS,
+                core.recovery.repeatedRequests(),
                 new Explainer(core).orphans(),
                 core.replay.stopped(),
                 core.post.deposits.onOneDisk(),
-                List.of(),
+                core.post.deposits.lostWith(),
                 isIdle,
                 core.post.activity() + core.replay.serial + core.meta.lastStep,
                 core.post.status());
@@ -300,8 +303,7 @@ public final class ThirdEngine implements Engine {
 
     @Override
     public LongUnaryOperator streamSeries() {
-        long series = stepSeries();
-        return _ -> series;
+        return core.runs.seriesOfSteps();
     }
 
     @Override

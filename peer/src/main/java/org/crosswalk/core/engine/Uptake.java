@@ -59,7 +59,7 @@ final class Uptake {
         if (taken.equals(plan.since) || concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed()) {
             return;
         }
-        Tau wave = core.drawStamp(false);
+        Tau wave = core.clock.forTransaction(core.post.wallMs);
         Debt root = core.post.outboxes.newRoot(wave);
         for (Link link : closed) {
             core.post.close(link);

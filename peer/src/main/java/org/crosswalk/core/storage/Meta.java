@@ -16,6 +16,7 @@ public final class Meta {
     public long run;
 
     public long serial;
+    public long depositsKept;
     public long clock;
     public Tau lastStamp = Tau.NONE;
     public Tau lastLogged = Tau.NONE;
@@ -43,6 +44,7 @@ public final class Meta {
             life = in.number();
             run = in.number();
             serial = in.number();
+            depositsKept = in.number();
             clock = in.number();
             lastStamp = in.tau();
             lastLogged = in.tau();
@@ -59,11 +61,17 @@ public final class Meta {
         }
     }
 
+    /** Grows with all that an old copy of the disk must not lack. */
+    public long version() {
+        return serial + depositsKept;
+    }
+
     public void save(Batch batch) {
         byte[] now = new Encoder(128)
                 .number(life)
                 .number(run)
                 .number(serial)
+                .number(depositsKept)
                 .number(clock)
                 .tau(lastStamp)
                 .tau(lastLogged)

@@ -1,4 +1,4 @@
-package org.crosswalk.core.engine;
+package org.crosswalk.core.lineage;
 
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.recovery.Version;
@@ -28,14 +28,15 @@ public final class DiskState {
 
     public static Version versionOf(Store store) {
         Meta meta = new Meta(new Batch(store));
-        return new Version(meta.life, 0, meta.serial);
+        return new Version(meta.life, meta.run, meta.version());
     }
 
-    /** Whether a store has data, and is from before this version. */
+    /** Whether a store has data, and is from before this version or from another history. One in a recovery starts over anyway. */
     public static boolean lacks(Store store, Version version) {
-        Meta meta = new Meta(new Batch(store));
+        Batch batch = new Batch(store);
+        Meta meta = new Meta(batch);
         return !meta.wasBlank
                 && !meta.isRecovering
-                && (meta.life < version.life() || (meta.life == version.life() && meta.serial < version.turn()));
+                && !Runs.hasHad(batch, meta, version.life(), version.run(), version.turn());
     }
 }

@@ -1,0 +1,192 @@
+package org.crosswalk.core.deposits;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Tau;
+
+/** A peer's three parts in deposits: it has its own log copied, keeps what it is given, and passes on the logs of those that ask. */
+public final class Deposits {
+    private static final String REVOCATIONS = "revocations";
+
+    private final int self;
+    private final Batch batch;
+    private final Meta meta;
+    private final List<? extends Neighbour> neighbours;
+    private final LongSupplier nowMs;
+    private final OwnLog log;
+    private final OwnCopies own;
+    private final KeptEntries kept;
+    private final Returns returns;
+    private final Losses losses;
+    /** By origin. */
+    private final Map<Integer, Relay> relays = new TreeMap<>();
+    /** By neighbour, then by origin: the last deposit that is not confirmed. */
+    private final List<Map<Integer, Tau>> unconfirmed = new ArrayList<>();
+
+    public Deposits(
+            int self,
+            Batch batch,
+            Meta meta,
+            List<? extends Neighbour> neighbours,
+            byte[] peerKey,
+            LongSupplier nowMs,
+            LongSupplier wallMs) {
+        this.self = self;
+        this.batch = batch;
+        this.meta = meta;
+        this.neighbours = neighbours;
+        this.nowMs = nowMs;
+        log = new OwnLog(batch, meta, peerKey);
+        own = new OwnCopies(self, batch, meta, neighbours, log);
+        kept = new KeptEntries(batch);
+        losses = new Losses(batch, wallMs);
+        returns = new Returns(self, meta, neighbours, log, kept, losses);
+        for (Neighbour neighbour : neighbours) {
+            unconfirmed.add(new TreeMap<>());
+            if (batch.get(Relay.key(neighbour)) != null) {
+                relayFor(neighbour);
+            }
+        }
+    }
+
+    private Relay relayFor(Neighbour origin) {
+        return relays.computeIfAbsent(origin.peer(), _ -> new Relay(origin, batch, kept, neighbours));
+    }
+
+    public OwnLog log() {
+        return log;
+    }
+
+    /** How far this peer's transactions, or those of a laptop of its, have enough copies. {@link Tau#NEVER} if all have. */
+    public Tau lastSealable(int origin) {
+        if (origin == self) {
+            return own.lastSealable();
+        }
+        return relays.get(origin) instanceof Relay relay ? relay.lastSealable() : Tau.NEVER;
+    }
+
+    /** Once a turn, after its messages. Returns when to look again. */
+    public long send() {
+        returns.send();
+        long wakeAtMs = own.send(nowMs.getAsLong());
+        for (Relay relay : relays.values()) {
+            wakeAtMs = Math.min(wakeAtMs, relay.send(nowMs.getAsLong()));
+        }
+        return wakeAtMs;
+    }
+
+    /** Returns whether all of its origin up to this stamp is safe, or on its way over this link, or no business of this peer's. */
+    public boolean sendAhead(Neighbour neighbour, Tau stamp) {
+        if (stamp.origin() == self) {
+            return own.sendUpTo(neighbour, stamp, nowMs.getAsLong());
+        }
+        return !(relays.get(stamp.origin()) instanceof Relay relay)
+                || relay.sendUpTo(neighbour, stamp, nowMs.getAsLong());
+    }
+
+    /** Returns whether messages may follow. A neighbour that recovers first gets the copies that went with its disk. */
+    public boolean sendRefill(Neighbour neighbour) {
+        return !neighbour.isRecovering() || own.sendRefill(neighbour, nowMs.getAsLong());
+    }
+
+    public boolean owesConfirmation(Neighbour neighbour) {
+        return !unconfirmed.get(neighbour.index()).isEmpty();
+    }
+
+    /** For a frame that leaves after this turn is synced. */
+    public void confirm(Neighbour neighbour) {
+        Map<Integer, Tau> owed = unconfirmed.get(neighbour.index());
+        owed.values().forEach(stamp -> Section.KEPT.sayTo(neighbour).tau(stamp));
+        owed.clear();
+    }
+
+    /** Reads one section. Returns whether the turn must be synced. */
+    public boolean read(Neighbour from, Decoder in) {
+        Section section = Section.read(in);
+        switch (section) {
+            case DEPOSIT -> keep(from, in.tau(), in.bytes());
+            case KEPT -> confirmed(from, in.tau());
+            case PASS -> relayFor(from).pass(in.tau(), in.tau());
+            case PASSED -> own.passed(in.tau());
+            case ASK -> returns.readAsk(from);
+            case RETURN -> returns.readReturn(from, in.tau(), in.bytes());
+            case RETURNED -> returns.readReturned(from, in);
+        }
+        return section == Section.DEPOSIT || section == Section.PASS;
+    }
+
+    private void keep(Neighbour giver, Tau stamp, byte[] encrypted) {
+        kept.put(giver.peer(), stamp, encrypted);
+        meta.depositsKept++;
+        unconfirmed.get(giver.index()).put(stamp.origin(), stamp);
+    }
+
+    private void confirmed(Neighbour keeper, Tau upTo) {
+        if (upTo.origin() == self) {
+            own.confirm(keeper, upTo);
+        } else if (relays.get(upTo.origin()) instanceof Relay relay) {
+            relay.confirm(keeper, upTo);
+        }
+    }
+
+    public void disconnected(Neighbour neighbour) {
+        unconfirmed.get(neighbour.index()).clear();
+        own.disconnected(neighbour);
+        relays.values().forEach(relay -> relay.disconnected(neighbour));
+        returns.disconnected(neighbour);
+    }
+
+    /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */
+    public void lost(Neighbour neighbour) {
+        disconnected(neighbour);
+        relays.remove(neighbour.peer());
+        batch.delete(Relay.key(neighbour));
+        own.lost(neighbour);
+        relays.values().forEach(relay -> relay.lost(neighbour));
+    }
+
+    /** The neighbour is retired, so what it kept of this peer's log goes to another. */
+    public void gone(Neighbour neighbour) {
+        own.gone(neighbour);
+    }
+
+    /**
+     * A neighbour whose key is revoked or replaced has taken its copies with it.
+     *
+     * @param keyOf the number of a peer's key, or 0 if it has none
+     */
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        boolean hasRevoked = revocations > batch.counter(REVOCATIONS);
+        batch.setCounter(REVOCATIONS, revocations);
+        for (Neighbour neighbour : neighbours) {
+            String counter = "key of " + neighbour.name();
+            long known = batch.counter(counter);
+            long key = keyOf.applyAsLong(neighbour.name());
+            batch.setCounter(counter, key);
+            if (hasRevoked && known != 0 && key != known) {
+                gone(neighbour);
+            }
+        }
+    }
+
+    public boolean hasLogFrom(Neighbour neighbour) {
+        return returns.hasAllFrom(neighbour);
+    }
+
+    /** How many own transactions would go with this disk, at most. */
+    public long onOneDisk() {
+        return own.onOneDisk();
+    }
+
+    /** The neighbours that had lost their copies too when this peer recovered, in the last 30 days. */
+    public List<String> lostWith() {
+        return losses.recent();
+    }
+}

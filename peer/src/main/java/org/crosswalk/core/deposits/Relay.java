@@ -1,0 +1,118 @@
+package org.crosswalk.core.deposits;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/** Passes one neighbour's log on to another, for the times when it can reach only this peer. */
+final class Relay implements Entries {
+    private final Neighbour origin;
+    private final Batch batch;
+    private final KeptEntries kept;
+    private final Replication replication;
+    private Tau last = Tau.NONE;
+    private boolean hasNoKeeper;
+    private boolean isChanged;
+    /** On this connection: how far the origin waits to hear that its log is passed on, and how far it has been told. */
+    private Tau awaited = Tau.NONE;
+
+    private Tau told = Tau.NONE;
+
+    Relay(Neighbour origin, Batch batch, KeptEntries kept, List<? extends Neighbour> neighbours) {
+        this.origin = origin;
+        this.batch = batch;
+        this.kept = kept;
+        replication = new Replication(origin.peer(), this, 1, neighbours);
+        if (batch.get(key(origin)) instanceof byte[] record) {
+            Decoder in = new Decoder(record);
+            last = in.tau();
+            replication.read(in);
+        }
+    }
+
+    static Encoder key(Neighbour origin) {
+        return Space.TRAIL.key().number(origin.peer());
+    }
+
+    @Override
+    public Tau last() {
+        return last;
+    }
+
+    @Override
+    public void scan(Tau after, BiPredicate<Tau, byte[]> visitor) {
+        kept.scanLogOf(origin.peer(), after, visitor);
+    }
+
+    /** A laptop is not told when that is done, since this peer seals for it. */
+    void pass(Tau after, Tau upTo) {
+        replication.skipTo(after);
+        last = Tau.max(last, upTo);
+        awaited = origin.isLaptop() ? Tau.NONE : upTo;
+        hasNoKeeper = false;
+        isChanged = true;
+    }
+
+    /** {@link Tau#NEVER} if nothing waits for a copy, or there is no campus to keep one. */
+    Tau lastSealable() {
+        return hasNoKeeper || replication.isComplete() ? Tau.NEVER : replication.safe();
+    }
+
+    /** Returns when to look again. */
+    long send(long nowMs) {
+        replication.sendRefills(nowMs);
+        long wakeAtMs = replication.isComplete() ? Long.MAX_VALUE : sendNew(nowMs);
+        Tau cleared = Tau.min(awaited, lastSealable());
+        if (cleared.isAfter(told)) {
+            told = cleared;
+            Section.PASSED.sayTo(origin).tau(cleared);
+        }
+        if (isChanged) {
+            batch.put(key(origin), replication.write(new Encoder().tau(last)));
+            isChanged = false;
+        }
+        return wakeAtMs;
+    }
+
+    private long sendNew(long nowMs) {
+        List<Neighbour> keepers = replication.keepers(nowMs);
+        boolean hadKeeper = !hasNoKeeper;
+        // No seal waits for a laptop's copy, since its line may be slow.
+        hasNoKeeper = keepers.isEmpty() || keepers.getFirst().isLaptop();
+        keepers.forEach(keeper -> replication.send(keeper, Tau.NEVER, nowMs));
+        if (hasNoKeeper) {
+            // The next turn can seal.
+            return hadKeeper ? nowMs : Long.MAX_VALUE;
+        }
+        return replication.dueMs(keepers.getFirst());
+    }
+
+    /** Returns whether all up to this stamp is safe, or on its way to this neighbour. */
+    boolean sendUpTo(Neighbour neighbour, Tau stamp, long nowMs) {
+        return neighbour == origin || stamp.isAtMost(replication.safe()) || replication.send(neighbour, stamp, nowMs);
+    }
+
+    void confirm(Neighbour keeper, Tau upTo) {
+        replication.confirm(keeper, upTo, _ -> {});
+        if (replication.at(keeper).kept().isAtLeast(replication.safe())) {
+            replication.at(keeper).endRefill();
+        }
+        isChanged = true;
+    }
+
+    void disconnected(Neighbour neighbour) {
+        replication.at(neighbour).disconnected();
+        if (neighbour == origin) {
+            awaited = told = Tau.NONE;
+        }
+    }
+
+    void lost(Neighbour keeper) {
+        replication.beginAnew(keeper, replication.safe().isSome());
+        isChanged = true;
+    }
+}

@@ -1,0 +1,39 @@
+package org.crosswalk.core.deposits;
+
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/** What two neighbours say to each other of deposits. */
+enum Section {
+    /** A stamp and its encrypted entry, to keep. */
+    DEPOSIT,
+    /** A stamp: all of its origin's deposits up to it are on disk. */
+    KEPT,
+    /** Two stamps: the sender can reach nobody else, so pass on its entries between those. */
+    PASS,
+    /** A stamp: all up to it is passed on, or there is nobody to pass it to. */
+    PASSED,
+    /** The sender recovers, and has room for a page of what it has left here. */
+    ASK,
+    /** A stamp and its encrypted entry, given back. */
+    RETURN,
+    /** Ends a page: how much has been given back, and whether the sender has lost its disk too. */
+    RETURNED;
+
+    /** A turn adds no more deposits to a frame of this size. */
+    static final int MOST_FRAME_BYTES = 256 << 10;
+
+    private static final Section[] ALL = values();
+
+    Encoder sayTo(Neighbour neighbour) {
+        return neighbour.sayOfDeposits().octet(ordinal());
+    }
+
+    static Section read(Decoder in) {
+        int kind = in.octet();
+        if (kind >= ALL.length) {
+            throw new IllegalArgumentException("an unknown section of deposits");
+        }
+        return ALL[kind];
+    }
+}

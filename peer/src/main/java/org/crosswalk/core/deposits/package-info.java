@@ -1,0 +1,18 @@
+/**
+ * A peer's own log, which is the only data that cannot be computed again, and its encrypted copies at other peers.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>A transaction is sealed only once two other disks have it, or one if no second can be reached. A sole reachable neighbour passes
+ *       it on to one of its own.
+ *   <li>A keeper is sent a log in order, from the last transaction that has enough copies. So one lost disk leaves no gap.
+ *   <li>A keeper that has lost its disk is sent the whole log, and does not finish its recovery before.
+ * </ul>
+ *
+ * <p>It knows links only as {@link org.crosswalk.core.deposits.Neighbour}s.
+ */
+@NullMarked
+package org.crosswalk.core.deposits;
+
+import org.jspecify.annotations.NullMarked;

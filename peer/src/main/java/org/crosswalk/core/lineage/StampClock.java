@@ -1,0 +1,64 @@
+package org.crosswalk.core.lineage;
+
+import java.time.Duration;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.value.Tau;
+
+/**
+ * Draws this peer's stamps, each after all that it has seen, and none that a lost disk of its has used.
+ *
+ * <p>A restored peer that is edited before it meets a neighbour cannot know those, and the time of day may have been set back with its
+ * disk. So each millisecond is divided: usual stamps take its first half, and a restored run one microsecond of the second, drawn by lot.
+ */
+public final class StampClock {
+    private static final int MICROS_OF_A_MS = 1_000;
+    private static final int USUAL_MICROS = 500;
+    /** The last microsecond is for repairs: see {@link Tau#isRepair}. */
+    private static final int REPAIR_MICRO = MICROS_OF_A_MS - 1;
+
+    private static final long FAR_AHEAD_MS = Duration.ofMinutes(1).toMillis();
+
+    private final int self;
+    private final Meta meta;
+    private final boolean isRestored;
+    private boolean followsLostDisk;
+
+    /** After the run has begun. */
+    public StampClock(int self, Meta meta, boolean isRestored) {
+        this.self = self;
+        this.meta = meta;
+        this.isRestored = isRestored;
+        followsLostDisk = isRestored || meta.isRecovering;
+    }
+
+    public Tau forTransaction(long wallMs) {
+        long earliest = earliest(wallMs);
+        if (isRestored) {
+            return take(nextWith(earliest, USUAL_MICROS + (int) (meta.run % (REPAIR_MICRO - USUAL_MICROS))));
+        }
+        return take(earliest % MICROS_OF_A_MS < USUAL_MICROS ? earliest : nextWith(earliest, 0));
+    }
+
+    public Tau forRepair(long wallMs) {
+        return take(nextWith(earliest(wallMs), REPAIR_MICRO));
+    }
+
+    /** A clock that is far ahead only counts, and so has the lost disk's. It leaps by 1 to 270 seconds, which harms no order. */
+    private long earliest(long wallMs) {
+        if (followsLostDisk && meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS)) {
+            meta.clock += 1_000_000 + meta.run;
+        }
+        followsLostDisk = false;
+        return Math.max(meta.clock + 1, Tau.clockAt(wallMs));
+    }
+
+    private static long nextWith(long earliest, int micro) {
+        return earliest + Math.floorMod(micro - earliest, MICROS_OF_A_MS);
+    }
+
+    private Tau take(long clock) {
+        meta.clock = clock;
+        meta.lastStamp = Tau.stamp(clock, self);
+        return meta.lastStamp;
+    }
+}

@@ -1,0 +1,63 @@
+package org.crosswalk.core.recovery;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * The requests that were committed twice, because an old copy of this peer took them again before it had its log back. Each keeps its
+ * first answer. Both transactions were acknowledged, so a person has to decide about the second.
+ */
+public final class RepeatedRequests {
+    private record Repeat(long foundAtMs, String words) {}
+
+    /** As long as a client may count on its id. */
+    private static final long LISTED_FOR_MS = Duration.ofDays(30).toMillis();
+
+    private static final int MOST_NAMED = 3;
+
+    private final Plan plan;
+    private final Batch batch;
+    /** By the second transaction. */
+    private final NavigableMap<Tau, Repeat> repeats = new TreeMap<>();
+
+    public RepeatedRequests(Plan plan, Batch batch) {
+        this.plan = plan;
+        this.batch = batch;
+        batch.forEach(Space.REPEAT.key(), (key, value) -> {
+            Decoder in = new Decoder(value);
+            repeats.put(Decoder.ofKey(key).tau(), new Repeat(in.signed(), in.text()));
+        });
+    }
+
+    /** Puts back the answer to a request, which begins with its transaction's stamp. The log is read in the order of those. */
+    public void restore(String id, byte[] answer, long wallMs) {
+        Encoder key = Space.REQUEST.key().text(id);
+        Tau stamp = new Decoder(answer).tau();
+        Tau first = batch.get(key) instanceof byte[] known ? new Decoder(known).tau() : Tau.NEVER;
+        if (stamp.isBefore(first)) {
+            batch.put(key, answer);
+        } else if (stamp.isAfter(first) && !repeats.containsKey(stamp)) {
+            String words = "the rows of request '%s', which was committed as %s and after a restore again as %s"
+                    .formatted(id, plan.name(first), plan.name(stamp));
+            repeats.put(stamp, new Repeat(wallMs, words));
+            batch.put(Space.REPEAT.key().tau(stamp), new Encoder().signed(wallMs).text(words));
+        }
+    }
+
+    public Status.Rows status(long wallMs) {
+        List<String> recent = repeats.values().stream()
+                .filter(repeat -> wallMs < repeat.foundAtMs + LISTED_FOR_MS)
+                .map(Repeat::words)
+                .toList();
+        return new Status.Rows(recent.size(), recent.stream().limit(MOST_NAMED).toList());
+    }
+}
