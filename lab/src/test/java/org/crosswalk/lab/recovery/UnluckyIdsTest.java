@@ -3,9 +3,9 @@ package org.crosswalk.lab.recovery;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.crosswalk.cores.CoreKind;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;

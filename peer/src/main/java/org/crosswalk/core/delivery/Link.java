@@ -1,6 +1,5 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.core.deposits.Neighbour;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,7 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import org.crosswalk.core.deposits.Neighbour;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -227,7 +226,6 @@ public final class Link implements Neighbour {
     public Encoder sayOfDeposits() {
         return say(DEPOSITS);
     }
-
 
     void notePacedTaken(long upTo) {
         while (!paced.isEmpty() && paced.peek().seq <= upTo) {

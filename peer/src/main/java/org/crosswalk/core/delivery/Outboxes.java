@@ -1,7 +1,5 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.core.deposits.OwnLog;
-import org.crosswalk.core.deposits.Deposits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.core.delivery.Link.Entry;
+import org.crosswalk.core.deposits.Deposits;
+import org.crosswalk.core.deposits.OwnLog;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;

@@ -1,13 +1,13 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.core.lineage.Runs;
-import org.crosswalk.core.deposits.Deposits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.delivery.Link.Entry;
+import org.crosswalk.core.deposits.Deposits;
+import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.storage.Limits;
@@ -435,7 +435,9 @@ public final class Post {
                 || !link.inbox.isEmpty()
                 || link.isWard && outboxes.isSealingFor(link);
         boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
-                || deposits.owesConfirmation(link) && link.openDebts == 0 && !(link.isWard && outboxes.isSealingFor(link));
+                || deposits.owesConfirmation(link)
+                        && link.openDebts == 0
+                        && !(link.isWard && outboxes.isSealingFor(link));
         if (link.out != null || link.messages != null || isUrgent || owes && nowMs >= link.sentMs + HEARTBEAT_MS) {
             deposits.confirm(link);
             if (nowMs >= link.hidesDueMs && !meta.isRecovering) {

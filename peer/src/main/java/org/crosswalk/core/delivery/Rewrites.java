@@ -1,7 +1,7 @@
 package org.crosswalk.core.delivery;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.core.replay.Change;

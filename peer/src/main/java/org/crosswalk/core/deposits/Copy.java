@@ -1,8 +1,8 @@
 package org.crosswalk.core.deposits;
 
-import java.util.OptionalLong;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;

@@ -22,7 +22,8 @@ final class Losses {
         this.batch = batch;
         this.wallMs = wallMs;
         batch.forEach(
-                Space.LOSS.key(), (key, value) -> notedAtMs.put(Decoder.ofKey(key).text(), new Decoder(value).signed()));
+                Space.LOSS.key(),
+                (key, value) -> notedAtMs.put(Decoder.ofKey(key).text(), new Decoder(value).signed()));
     }
 
     void note(String neighbour) {

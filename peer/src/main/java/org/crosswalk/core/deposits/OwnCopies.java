@@ -79,7 +79,8 @@ final class OwnCopies {
         // No seal waits for a laptop's copy, since its line may be slow.
         if (neighbours.size() == 1) {
             askToPass(neighbours.getFirst());
-        } else if (keepers.size() == 1 || (keepers.size() > 1 && keepers.getLast().isLaptop())) {
+        } else if (keepers.size() == 1
+                || (keepers.size() > 1 && keepers.getLast().isLaptop())) {
             askToPass(keepers.getFirst());
         }
         return wakeAtMs;
@@ -137,7 +138,7 @@ final class OwnCopies {
     void gone(Neighbour neighbour) {
         noteLoss(neighbour);
         Neighbour heir = neighbours.stream()
-                .filter(other -> other != neighbour && !other.isRetired())
+                .filter(other -> !other.equals(neighbour) && !other.isRetired())
                 .map(Neighbour.class::cast)
                 .min(Comparator.comparing(Neighbour::isLaptop).thenComparing(other -> !other.isGreeted()))
                 .orElse(neighbour);

@@ -93,7 +93,9 @@ final class Relay implements Entries {
 
     /** Returns whether all up to this stamp is safe, or on its way to this neighbour. */
     boolean sendUpTo(Neighbour neighbour, Tau stamp, long nowMs) {
-        return neighbour == origin || stamp.isAtMost(replication.safe()) || replication.send(neighbour, stamp, nowMs);
+        return neighbour.equals(origin)
+                || stamp.isAtMost(replication.safe())
+                || replication.send(neighbour, stamp, nowMs);
     }
 
     void confirm(Neighbour keeper, Tau upTo) {
@@ -106,7 +108,7 @@ final class Relay implements Entries {
 
     void disconnected(Neighbour neighbour) {
         replication.at(neighbour).disconnected();
-        if (neighbour == origin) {
+        if (neighbour.equals(origin)) {
             awaited = told = Tau.NONE;
         }
     }

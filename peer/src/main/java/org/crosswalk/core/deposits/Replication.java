@@ -1,9 +1,9 @@
 package org.crosswalk.core.deposits;
 
-import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.crosswalk.store.Decoder;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A relay that recovers too has lost the logs that it had passed on, and first has to get them back. Two such peers must not wait
  * for each other, so each gives what it has at once, and all again when every other neighbour has done that much.
  */
+@SuppressWarnings("EnumOrdinal") // Its order is part of the format.
 final class Returns {
     private enum Extent {
         NONE,
@@ -76,7 +77,7 @@ final class Returns {
     }
 
     private Extent available(Neighbour taker) {
-        return meta.isRecovering && neighbours.stream().anyMatch(other -> other != taker && hasNothingFrom(other))
+        return meta.isRecovering && neighbours.stream().anyMatch(other -> !other.equals(taker) && hasNothingFrom(other))
                 ? Extent.OWN_DISK
                 : Extent.ALL;
     }

@@ -4,6 +4,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 
 /** What two neighbours say to each other of deposits. */
+@SuppressWarnings("EnumOrdinal") // Its order is part of the format.
 enum Section {
     /** A stamp and its encrypted entry, to keep. */
     DEPOSIT,

@@ -1,8 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.lineage.StampClock;
-import org.crosswalk.core.lineage.DiskState;
-import org.crosswalk.core.lineage.Runs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,6 +16,9 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Post;
 import org.crosswalk.core.edit.Editor;
+import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.lineage.Runs;
+import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;

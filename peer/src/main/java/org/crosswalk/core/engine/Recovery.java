@@ -1,7 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.recovery.RepeatedRequests;
-import org.crosswalk.protocol.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,9 +13,11 @@ import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.recovery.RepeatedRequests;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Store;
@@ -28,8 +28,8 @@ import org.crosswalk.value.Tau;
  * on what its neighbours send again. All that it sends meanwhile is one wave, which ends with "sweep what my earlier lives have said".
  */
 final class Recovery {
-    private static final String KEPT =
-            "" + Space.LOG.code + Space.REQUEST.code + Space.DEPOSIT.code + Space.ID_BLOCK.code + Space.META.code + Space.LOSS.code + Space.REPEAT.code;
+    private static final String KEPT = "" + Space.LOG.code + Space.REQUEST.code + Space.DEPOSIT.code
+            + Space.ID_BLOCK.code + Space.META.code + Space.LOSS.code + Space.REPEAT.code;
 
     private static final int WHOLE = 1 << 30;
 
@@ -92,14 +92,17 @@ final class Recovery {
     /** It says nothing until it has all that the healthy neighbours can give. Half of a timeline would rewrite theirs, and the rest would do so again. */
     boolean isGathering() {
         return meta.isRecovering
-                && !(hasItsLog && core.post.links.stream().allMatch(link -> depths.containsKey(link) || link.isRecovering));
+                && !(hasItsLog
+                        && core.post.links.stream().allMatch(link -> depths.containsKey(link) || link.isRecovering));
     }
 
     List<String> waitingFor() {
         return !meta.isRecovering
                 ? List.of()
                 : core.post.links.stream()
-                        .filter(link -> !(hasItsLog ? depths.getOrDefault(link, 0) == WHOLE : core.post.deposits.hasLogFrom(link)))
+                        .filter(link -> !(hasItsLog
+                                ? depths.getOrDefault(link, 0) == WHOLE
+                                : core.post.deposits.hasLogFrom(link)))
                         .map(link -> link.name)
                         .toList();
     }

@@ -49,7 +49,8 @@ public final class RepeatedRequests {
             String words = "the rows of request '%s', which was committed as %s and after a restore again as %s"
                     .formatted(id, plan.name(first), plan.name(stamp));
             repeats.put(stamp, new Repeat(wallMs, words));
-            batch.put(Space.REPEAT.key().tau(stamp), new Encoder().signed(wallMs).text(words));
+            batch.put(
+                    Space.REPEAT.key().tau(stamp), new Encoder().signed(wallMs).text(words));
         }
     }
 
