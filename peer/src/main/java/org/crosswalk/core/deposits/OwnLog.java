@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
-import org.crosswalk.core.secrets.SivCipher;
+import org.crosswalk.core.ciphers.SivCipher;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;

@@ -114,8 +114,8 @@ final class Claimant {
                         .orElseThrow()
                 : witness.part().life().birth;
         if (match.isBroken()) {
-            List<Value> unknown =
-                    Collections.nCopies(key.size(), Unknown.ERROR.of(new Encoder().fixed32(speaker.source(line))));
+            List<Value> unknown = Collections.nCopies(
+                    key.size(), Unknown.ERROR.of(speaker.plan.tags, new Encoder().fixed32(speaker.source(line))));
             give(new Address(unknown, birth), support(new Address(unknown, birth), new Cell[target.formulas.length]));
             return;
         }
@@ -164,9 +164,8 @@ final class Claimant {
     }
 
     private Value rowHash(int table, List<Value> key) {
-        return new Value.Int((int) mix(
-                mix(speaker.plan.seal.networkKey(), table),
-                Rel.hash(new Encoder().tuple(key).toBytes())));
+        return new Value.Int((int)
+                speaker.plan.tags.shared(new Encoder().number(table).tuple(key)).high());
     }
 
     private boolean differsBeyondIds(Home home, List<Value> key) {

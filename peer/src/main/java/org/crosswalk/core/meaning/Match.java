@@ -3,7 +3,6 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.value.Value;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows that satisfy a mapping's body, one for each atom. It is broken if a condition cannot be computed. */
 record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
-    private static final Value NOT_COMPUTED = Unknown.ERROR.of(new Encoder());
+    private static final Value NOT_COMPUTED = Unknown.ERROR.like(new Value.Placeholder(0, -1), 0);
 
     /** All matches with this driver. For a ghost, a parent that {@code tables} lacks may be in {@code spare}, which is otherwise null. */
     static List<Match> all(Join join, Image driver, Tables tables, @Nullable Tables spare) {

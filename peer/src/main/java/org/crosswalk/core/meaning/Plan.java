@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.ciphers.Tags;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.program.Rule;
@@ -71,6 +72,7 @@ public final class Plan {
 
     public boolean hasLocalMappings;
 
+    final Tags tags;
     final Seal seal;
     List<Rule> rules;
     final OldNames oldNames;
@@ -85,13 +87,12 @@ public final class Plan {
     private final BitSet circling = new BitSet();
     private final BitSet fed = new BitSet();
     private final BitSet keptAt = new BitSet();
-    private final long tagKey;
     private final Head[][] heads;
 
     public Plan(Network network, String name, byte[] networkKey, byte[] peerKey) {
         this.network = network;
-        tagKey = Rel.hash(networkKey);
-        seal = new Seal(tagKey, Rel.hash(peerKey));
+        tags = new Tags(networkKey, peerKey);
+        seal = new Seal(tags, networkKey, peerKey);
         atlas = Atlas.of(network);
         oldNames = new OldNames(network, networkKey);
         since = network.edition() == null ? Tau.NONE : network.edition().stamp();
@@ -494,7 +495,7 @@ public final class Plan {
 
     /** Stands for a value in scouts and notices. It is never 0. */
     public int tag(Value value) {
-        return (int) Rel.hash(new Encoder().fixed64(tagKey).value(value).toBytes()) | 1;
+        return (int) tags.shared(new Encoder().value(value)).high() | 1;
     }
 
     public Rel rel(String table) {

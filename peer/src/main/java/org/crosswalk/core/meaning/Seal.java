@@ -1,13 +1,34 @@
 package org.crosswalk.core.meaning;
 
+import java.util.Base64;
 import java.util.List;
+import org.crosswalk.core.ciphers.SivCipher;
+import org.crosswalk.core.ciphers.Tags;
+import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
-/** Hides a home's key from all but its own peer. Others can only test it for equality. The hash stands in for a real cipher. */
-public record Seal(long networkKey, long peerKey) {
-    /** No true key begins with NULL. */
+/**
+ * Hides the key of a {@link Home} that no mapping has selected. A sealed key is three values: NULL, with which no true key begins; a tag,
+ * by which any peer can test it for equality; and the encrypted key, for when a return is addressed to it.
+ */
+public final class Seal {
+    /** Begins the text of a key that a relay has sealed. It is no letter of Base64. */
+    private static final String BY_A_RELAY = "!";
+    /** The tag is tested only against the one key that a mapping computes for the same row, so 41 bits are plenty. */
+    private static final int UNUSED_TAG_BITS = 23;
+
+    private final Tags tags;
+    private final SivCipher own;
+    private final SivCipher ofRelays;
+
+    Seal(Tags tags, byte[] networkKey, byte[] peerKey) {
+        this.tags = tags;
+        own = new SivCipher(peerKey, "keys of homes");
+        ofRelays = new SivCipher(networkKey, "keys of homes");
+    }
+
     public static boolean isSealed(List<Value> key) {
         return key.size() == 3
                 && key.getFirst() instanceof Value.Null
@@ -15,39 +36,44 @@ public record Seal(long networkKey, long peerKey) {
                 && key.get(2) instanceof Value.Text;
     }
 
+    /** For a key of this peer's, which only this peer can open. */
     List<Value> close(List<Value> key) {
-        long tag = tag(usual(key));
-        byte[] bytes = mask(new Encoder().tuple(key).toBytes(), tag);
+        return close(key, own, "");
+    }
+
+    /**
+     * For a relay that was sent another peer's key, and does not select it. The two share only the network's key, so a peer further on that
+     * runs other code could open this. See journal/third-secrets.md.
+     */
+    List<Value> closeForItsPeer(List<Value> key) {
+        return isSealed(key) || key.stream().noneMatch(Value::isReal) ? key : close(key, ofRelays, BY_A_RELAY);
+    }
+
+    private List<Value> close(List<Value> key, SivCipher cipher, String mark) {
+        byte[] encrypted =
+                cipher.encrypt(Batch.NOTHING, new Encoder().tuple(key).toBytes());
         return List.of(
                 Value.NULL,
-                new Value.Int(tag),
-                new Value.Text(java.util.Base64.getEncoder().withoutPadding().encodeToString(bytes)));
+                tag(usual(key)),
+                new Value.Text(mark + Base64.getEncoder().withoutPadding().encodeToString(encrypted)));
     }
 
-    /** For a relay that drops a key. The network's key stands in for the public key of the home's peer. */
-    List<Value> closeForItsPeer(List<Value> key) {
-        if (isSealed(key) || key.stream().noneMatch(Value::isReal)) {
-            return key;
-        }
-        List<Value> closed = new Seal(networkKey, networkKey).close(key);
-        return List.of(Value.NULL, closed.get(1), new Value.Text("!" + ((Value.Text) closed.get(2)).value()));
-    }
-
+    /** One that is not this peer's stays sealed, and so finds no row. */
     List<Value> open(List<Value> key) {
         if (!isSealed(key)) {
             return key;
-        } else if (key.get(2) instanceof Value.Text(String text) && text.startsWith("!")) {
-            return new Seal(networkKey, networkKey)
-                    .open(List.of(Value.NULL, key.get(1), new Value.Text(text.substring(1))));
         }
-        byte[] bytes = java.util.Base64.getDecoder().decode(((Value.Text) key.get(2)).value());
-        return new Decoder(mask(bytes, ((Value.Int) key.get(1)).value())).tuple();
+        String text = ((Value.Text) key.get(2)).value();
+        boolean isByARelay = text.startsWith(BY_A_RELAY);
+        return (isByARelay ? ofRelays : own)
+                .decrypt(Batch.NOTHING, Base64.getDecoder().decode(isByARelay ? text.substring(1) : text))
+                .map(bytes -> new Decoder(bytes).tuple())
+                .orElse(key);
     }
 
+    /** Whether a home's key, sealed or not, is this one. */
     boolean matches(List<Value> homes, List<Value> key) {
-        return isSealed(homes)
-                ? ((Value.Int) homes.get(1)).value() == tag(key)
-                : usual(homes).equals(key);
+        return isSealed(homes) ? homes.get(1).equals(tag(key)) : usual(homes).equals(key);
     }
 
     private static List<Value> usual(List<Value> key) {
@@ -59,22 +85,7 @@ public record Seal(long networkKey, long peerKey) {
         return key;
     }
 
-    private long tag(List<Value> key) {
-        return Rel.hash(new Encoder().fixed64(networkKey).tuple(key).toBytes()) >> 23;
-    }
-
-    private byte[] mask(byte[] bytes, long tag) {
-        long pad = 0;
-        for (int i = 0; i < bytes.length; i++, pad >>= 8) {
-            pad = i % 8 == 0
-                    ? Rel.hash(new Encoder()
-                            .fixed64(peerKey)
-                            .fixed64(tag)
-                            .number(i)
-                            .toBytes())
-                    : pad;
-            bytes[i] ^= (byte) pad;
-        }
-        return bytes;
+    private Value tag(List<Value> key) {
+        return new Value.Int(tags.shared(new Encoder().tuple(key)).high() >> UNUSED_TAG_BITS);
     }
 }

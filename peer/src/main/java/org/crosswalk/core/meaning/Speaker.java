@@ -527,8 +527,6 @@ public final class Speaker {
 
     /** A source that no other item uses. It is never 0. */
     int source(long salt) {
-        return (int) Rel.hash(
-                        new Encoder().fixed64(salt).number(rel.index).tuple(key).toBytes())
-                | 1;
+        return (int) plan.tags.own(new Encoder().fixed64(salt).number(rel.index).tuple(key)) | 1;
     }
 }

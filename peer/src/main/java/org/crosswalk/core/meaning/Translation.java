@@ -394,6 +394,7 @@ final class Translation {
         Value value = Match.compute(term, slots(instead));
         return value instanceof Value.Placeholder && !Unknown.ERROR.is(value)
                 ? Unknown.BLANK.of(
+                        speaker.plan.tags,
                         new Encoder().number(target.id).number(column).value(value))
                 : declared.type().fitOrKeep(value);
     }
@@ -416,7 +417,7 @@ final class Translation {
                         0)
                 : oldName(slot, Stream.of(owner.anchor)) instanceof Value old
                         ? old
-                        : Unknown.ID.of(identify(new Encoder().number(owner.table), owner.anchor));
+                        : Unknown.ID.of(speaker.plan.tags, identify(new Encoder().number(owner.table), owner.anchor));
         if (rule.naming(slot).equals(speaker.plan.atlas.naming(owner.table))) {
             List<Value> subject =
                     Collections.nCopies(speaker.plan.head(owner.id).key.size(), Value.NULL);
@@ -478,7 +479,7 @@ final class Translation {
                 }
                 sources.forEach(atom -> identify(parts, atom));
             }
-            return (rule.owner(slot) != null ? Unknown.ID : Unknown.SHARED).of(parts, mark);
+            return (rule.owner(slot) != null ? Unknown.ID : Unknown.SHARED).of(speaker.plan.tags, parts, mark);
         }
         Atom atom = rule.holder(slot);
         parts.tuple(
@@ -497,7 +498,8 @@ final class Translation {
         if (mayBeOld && oldName(slot, rule.atoms()) instanceof Value old && !(isCopied && Unknown.BLANK.is(old))) {
             return old;
         }
-        return (uses > 1 || isCopied || rule.owner(slot) == null ? Unknown.SHARED : Unknown.BLANK).of(parts, mark);
+        return (uses > 1 || isCopied || rule.owner(slot) == null ? Unknown.SHARED : Unknown.BLANK)
+                .of(speaker.plan.tags, parts, mark);
     }
 
     private Value spelled(int slot) {

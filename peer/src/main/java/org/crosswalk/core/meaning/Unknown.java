@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import org.crosswalk.core.ciphers.Tags;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Value;
 
@@ -26,9 +27,10 @@ public enum Unknown {
         this.mask = mask;
     }
 
-    Value of(Encoder parts) {
-        long high = Rel.hash(parts.toBytes());
-        return new Value.Placeholder(high, (Rel.hash(parts.octet(1).toBytes()) & ~mask) | bits);
+    /** The parts may be values that no mapping selects. */
+    Value of(Tags tags, Encoder parts) {
+        Tags.Name name = tags.shared(parts);
+        return new Value.Placeholder(name.high(), (name.low() & ~mask) | bits);
     }
 
     /** The placeholder of this kind and generation that has the other's name. */
@@ -43,8 +45,8 @@ public enum Unknown {
     }
 
     /** With a mark of {@link Inventions}. */
-    Value of(Encoder parts, int mark) {
-        return like(of(parts), mark);
+    Value of(Tags tags, Encoder parts, int mark) {
+        return like(of(tags, parts), mark);
     }
 
     /** 0 for a value that has none. */
