@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
@@ -20,6 +21,11 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
 
     public Part(Tau txn, long serial) {
         this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
+    }
+
+    /** The rows, and those that it has added matches to or taken them from. */
+    public Stream<Key> items() {
+        return Stream.concat(rows.stream(), counts.stream().map(Count::row));
     }
 
     public void save(Batch batch) {

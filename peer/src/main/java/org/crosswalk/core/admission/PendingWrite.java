@@ -15,22 +15,6 @@ import org.crosswalk.value.Tau;
 
 /** What one arrival has added to one wave. It is stored until the wave shows. */
 public final class PendingWrite {
-    /** An edit, or in a repair the row of this birth, has reached a table by this head, and has written these cells. It was stuck on the link {@code via}, or on none. */
-    public record Excuse(Tau edit, int table, int head, int kind, long cells, int via) {
-        /** An edit's number, as a birth in no transaction. */
-        public static Tau ofEdit(int number) {
-            return Tau.NONE.inRound(number);
-        }
-
-        public void write(Encoder out) {
-            out.tau(edit).number(table).number(head).number(kind).signed(cells).number(via);
-        }
-
-        public static Excuse read(Decoder in) {
-            return new Excuse(in.tau(), in.integer(), in.integer(), in.integer(), in.signed(), in.integer());
-        }
-    }
-
     public final Tau wave;
     public final boolean isRepair;
     /** The first one names it. */
@@ -52,10 +36,7 @@ public final class PendingWrite {
     }
 
     public boolean cameLive() {
-        return !excuses.isEmpty()
-                && excuses.iterator().next() instanceof Excuse any
-                && any.via == 0
-                && any.edit.clock() <= 1;
+        return !excuses.isEmpty() && excuses.iterator().next().isLive();
     }
 
     public Collection<Part> parts(Batch batch) {

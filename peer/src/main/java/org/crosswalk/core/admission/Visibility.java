@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -186,19 +187,13 @@ public final class Visibility implements Rows.Hiding, World {
                                         > 0);
     }
 
-    /** Returns whether the events in hand were enough. */
-    private static boolean skipLast(Row row, long source, boolean isOn, Set<Event> skipped) {
-        for (Event event : row.events.reversed()) {
-            if (event.source == source && event.stands()) {
-                if (isOn != (event.kind == State.END)) {
-                    skipped.add(event);
-                }
-                if (event.kind == State.END) {
-                    return true;
-                }
-            }
-        }
-        return isOn && row.shownBase.statementOf(source) == null;
+    /** One index for each column of this peer that can hold a placeholder. */
+    public static List<Rel.Access> placeholderIndexes(Plan plan) {
+        return plan.rels.stream()
+                .flatMap(rel -> IntStream.range(0, rel.width)
+                        .filter(column -> rel.mayBeUnknown[column])
+                        .mapToObj(column -> rel.access(List.of(column))))
+                .toList();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.crosswalk.core.program.Atoms;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;
@@ -16,8 +20,10 @@ import org.crosswalk.network.Table;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Literal;
 import org.crosswalk.value.Expression.Variable;
+import org.jspecify.annotations.Nullable;
 
 /** What follows from the definition for one head atom. Its claims land in its table's columns, and then in those that its names need. */
+@SuppressWarnings("ReferenceEquality") // A mapping may have the same atom twice.
 public final class Head {
     /** An invented id that the receiver looks up by the values in the landing's columns {@code arguments}. */
     record Name(Table table, List<Integer> unique, List<Integer> arguments, int column) {}
@@ -29,22 +35,23 @@ public final class Head {
     public final Mapping mapping;
     public final Atom atom;
     public final int table;
-    public final List<Expression> terms = new ArrayList<>();
-    public final List<Name> names = new ArrayList<>();
+    public final List<@Nullable Expression> terms = new ArrayList<>();
+    private final List<Name> names = new ArrayList<>();
     public final List<Integer> key = new ArrayList<>();
-    public final Set<Integer> bound = new HashSet<>();
-    public final List<Atom> body;
+    private final Set<Integer> bound = new HashSet<>();
+    private final List<Atom> body;
     /** The atoms that its key determines. If those are not all, it is gathered. */
-    public final Set<Integer> determined;
+    private final Set<Integer> determined;
 
-    public final boolean gathered;
-    public final int driver;
-    public final int anchor;
-    public final Guard guard;
+    private final boolean gathered;
+    private final int driver;
+    public final @Nullable Guard guard;
     public final int subjectColumn;
-    public final List<List<Integer>> termSlots;
+    private final List<List<Integer>> termSlots;
     /** The mapping's first head that is not gathered, if any. */
-    public Head main;
+    private @Nullable Head main;
+
+    private List<Head> all = List.of();
 
     Head(int id, Mapping mapping, Atom atom, int table) {
         this.id = id;
@@ -64,7 +71,7 @@ public final class Head {
         Set<Integer> used = new HashSet<>();
         terms.stream().filter(Objects::nonNull).forEach(term -> used.addAll(term.slots()));
         Set<Integer> inKey = new HashSet<>();
-        key.forEach(c -> inKey.addAll(terms.get(c).slots()));
+        key.forEach(c -> inKey.addAll(requireNonNull(terms.get(c)).slots()));
         body = bound.containsAll(used) ? needed(used) : mapping.body();
         determined = closure(bound.containsAll(inKey) ? inKey : bound);
         gathered = determined.size() < body.size();
@@ -76,7 +83,6 @@ public final class Head {
                 Comparator.<Integer>comparingInt(
                                 a -> closure(slots(body.get(a))).size())
                         .thenComparing(byUse));
-        anchor = !gathered ? driver : determined.stream().max(byUse).orElse(-1);
         guard = guard();
         subjectColumn = subjectColumn();
         termSlots = terms.stream()
@@ -84,19 +90,12 @@ public final class Head {
                 .toList();
     }
 
-    public static Expression term(Atom atom, int column) {
-        for (Term term : atom.terms()) {
-            if (term.column() == column) {
-                return term.value();
-            }
-        }
-        return null;
+    static @Nullable Expression term(Atom atom, int column) {
+        return Atoms.term(atom, column);
     }
 
-    public static Set<Integer> slots(Atom atom) {
-        Set<Integer> slots = new HashSet<>();
-        atom.terms().forEach(term -> slots.addAll(term.value().slots()));
-        return slots;
+    static Set<Integer> slots(Atom atom) {
+        return Atoms.slots(atom);
     }
 
     private void name(int column) {
@@ -116,7 +115,7 @@ public final class Head {
     }
 
     /** The head atom whose key an invented variable is, with the first UNIQUE rule that it gives in full. */
-    private Map.Entry<Atom, List<Integer>> naming(Expression term, int depth) {
+    private Map.@Nullable Entry<Atom, List<Integer>> naming(@Nullable Expression term, int depth) {
         if (term instanceof Variable(int slot) && !bound.contains(slot) && depth < 4) {
             for (Atom other : mapping.head()) {
                 if (other.table().key().size() == 1
@@ -135,13 +134,56 @@ public final class Head {
         return null;
     }
 
-    Name nameOf(int column) {
+    public boolean isDrivenBy(Atom read) {
+        return body.get(driver) == read;
+    }
+
+    /** Whether it only repeats a parent beside the mapping's main row. */
+    public boolean repeatsParent() {
+        return gathered && main != null;
+    }
+
+    /** The heads of its mapping that repeat a parent beside it. */
+    public List<Head> repeatedParents() {
+        return main != this
+                ? List.of()
+                : all.stream().filter(Head::repeatsParent).toList();
+    }
+
+    /** Whether it gives this column of its table, outside the key. */
+    public boolean isCell(int column) {
+        return column < atom.table().columns().size() && terms.get(column) != null && !key.contains(column);
+    }
+
+    public IntStream cells() {
+        return IntStream.range(0, terms.size()).filter(this::isCell);
+    }
+
+    /** Whether the column is made from this variable. */
+    public boolean reads(int column, int slot) {
+        return termSlots.get(column).contains(slot);
+    }
+
+    /** Tells the heads of one mapping of each other. */
+    static void join(Head[] heads) {
+        List<Head> all = List.of(heads);
+        Head main = all.stream()
+                .filter(head -> !head.gathered)
+                .max(Comparator.comparingInt(head -> head.body.size()))
+                .orElse(null);
+        for (Head head : heads) {
+            head.main = main;
+            head.all = all;
+        }
+    }
+
+    private @Nullable Name nameOf(int column) {
         return names.stream().filter(name -> name.column == column).findFirst().orElse(null);
     }
 
     private void addToKey(int column) {
-        if (nameOf(column) != null) {
-            nameOf(column).arguments.forEach(this::addToKey);
+        if (nameOf(column) instanceof Name name) {
+            name.arguments.forEach(this::addToKey);
         } else if (!key.contains(column)) {
             key.add(column);
         }
@@ -159,7 +201,8 @@ public final class Head {
                     .noneMatch(other -> other.table() == spare.table()
                             && spare.terms().stream()
                                     .allMatch(t -> t.value().equals(term(other, t.column()))
-                                            || t.value() instanceof Variable(int slot) && !elsewhere.contains(slot)))) {
+                                            || (t.value() instanceof Variable(int slot)
+                                                    && !elsewhere.contains(slot))))) {
                 atoms.add(a, spare);
             }
         }
@@ -175,7 +218,7 @@ public final class Head {
             keys.add(read.table().key());
             if (!atoms.contains(a)
                     && (variables == bound
-                            || variables.equals(slots(read)) && body.size() > 1 && determined != null
+                            || (variables.equals(slots(read)) && body.size() > 1 && determined != null)
                             || keys.stream()
                                     .anyMatch(k -> k.stream()
                                             .map(c -> term(read, c))
@@ -188,7 +231,7 @@ public final class Head {
         return atoms;
     }
 
-    private Guard guard() {
+    private @Nullable Guard guard() {
         for (Atom read : mapping.body()) {
             List<Integer> columns = read.table().key();
             for (int i = 0; i < 2 && columns.size() == 2; i++) {
@@ -235,7 +278,7 @@ public final class Head {
     }
 
     /** The column of its table that has the subject, or the id that stands for it; or -1. */
-    public int subjectColumn() {
+    private int subjectColumn() {
         int column = subjectPlace() < 0 ? -1 : key.get(subjectPlace());
         return column < atom.table().columns().size()
                 ? column

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -552,10 +551,7 @@ public final class Plan {
                             mapping,
                             mapping.head().get(h),
                             id(mapping.target(), mapping.head().get(h).table())));
-            Arrays.stream(all)
-                    .filter(head -> !head.gathered)
-                    .max(Comparator.comparingInt(head -> head.body.size()))
-                    .ifPresent(main -> Arrays.stream(all).forEach(head -> head.main = main));
+            Head.join(all);
             heads[m] = all;
         }
         return heads[m];

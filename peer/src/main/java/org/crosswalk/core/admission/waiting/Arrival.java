@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.meaning.Cell;
@@ -28,9 +29,8 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     }
 
     final Map<Tau, PendingWrite> slips = new LinkedHashMap<>(2);
-    /** To be looked at once all of it is stored. */
-    final List<Change> watched = new ArrayList<>();
 
+    final List<Change> watched = new ArrayList<>(0);
     private final Gate gate;
     private final Replay replay;
     private final Tau wave;
@@ -105,13 +105,14 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 && kind != Kind.OWN
                 && (slip.wave.equals(txn) || kind == Kind.REPAIR)
                 && change.count > 0
-                && Relevance.birth(change).clock() > 1;
+                && NoticeWriter.birth(change).clock() > 1;
         if ((kind == Kind.REMOTE || isRepeated)
-                && gate.relevance.excuse(
+                && Excuse.of(
+                                gate.plan,
                                 change,
-                                isRepeated ? Relevance.birth(change) : PendingWrite.Excuse.ofEdit(change.edit),
+                                isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit),
                                 via)
-                        instanceof PendingWrite.Excuse excuse) {
+                        instanceof Excuse excuse) {
             slip.excuses.add(excuse);
             if (kind == Kind.REPAIR) {
                 main().excuses.add(excuse);
@@ -120,7 +121,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (kind == Kind.REMOTE) {
             gate.doubts.note(change, slip.doubted);
         }
-        if (gate.relevance.isWatched(change)) {
+        if (gate.constants.mayOverrule(change)) {
             watched.add(change);
         }
         if (kind != Kind.OWN) {

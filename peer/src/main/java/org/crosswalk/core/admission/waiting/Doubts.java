@@ -13,21 +13,24 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.value.Tau;
 
 /** The rows of other peers that have yet to hear of a change which their mappings test. What later waves bring from those rows may be taken back. */
 final class Doubts {
-    private final Relevance relevance;
+    private final Plan plan;
+    private final Constants constants;
     /** By table and tag of the key: the stuck waves, each with its link. */
     private final Map<Long, TreeMap<Tau, Long>> byRow = new HashMap<>();
 
     private final Map<Tau, Set<Long>> rowsOfWave = new HashMap<>();
     private final Map<Tau, Set<Tau>> waiters = new HashMap<>();
 
-    Doubts(Relevance relevance) {
-        this.relevance = relevance;
+    Doubts(Plan plan, Constants constants) {
+        this.plan = plan;
+        this.constants = constants;
     }
 
     private static long row(int table, int tag) {
@@ -40,7 +43,7 @@ final class Doubts {
             byRow.computeIfPresent(row, (_, waves) -> waves.remove(wave) != null && waves.isEmpty() ? null : waves);
         }
         for (Notice notice : notices) {
-            long row = row(relevance.tableOf(notice), notice.tested());
+            long row = row(constants.reach().tableOf(notice.head()), notice.tested());
             byRow.computeIfAbsent(row, _ -> new TreeMap<>()).put(wave, Notice.link(notice.from(), notice.to()));
             rowsOfWave.computeIfAbsent(wave, _ -> new HashSet<>()).add(row);
         }
@@ -52,7 +55,7 @@ final class Doubts {
         if (byRow.isEmpty() || change.count < 0 || change.kind == State.END) {
             return;
         }
-        int tag = relevance.tag(change);
+        int tag = NoticeWriter.tagOfKey(plan, change);
         List<Cell> cells = new ArrayList<>(Arrays.asList(change.body.cells()));
         cells.add(change.body.exists() ? change.body.support() : null);
         cells.stream()

@@ -17,9 +17,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.reach.Guards;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
@@ -58,9 +60,11 @@ public final class Gate implements Pages.Listener {
     }
 
     final Visibility visibility;
-    final Relevance relevance;
+    private final NoticeWriter writer;
+    final Constants constants;
+    private final LocalFacts facts;
     final Doubts doubts;
-    private final Plan plan;
+    final Plan plan;
     private final Batch batch;
     private final Rows rows;
     private final Pages pages;
@@ -89,8 +93,11 @@ public final class Gate implements Pages.Listener {
         this.rows = rows;
         this.visibility = visibility;
         this.pages = pages;
-        relevance = new Relevance(plan, batch, rows, visibility, pages);
-        doubts = new Doubts(relevance);
+        Guards guards = new Guards(plan);
+        constants = new Constants(plan, rows, pages.words);
+        facts = new LocalFacts(plan, batch, rows, visibility);
+        writer = new NoticeWriter(plan, rows, guards, constants, facts, txn -> rows.isUnsettled.test(txn));
+        doubts = new Doubts(plan, constants);
         plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream()
                 .mapToInt(plan::peer)
                 .filter(peer -> peer >= 0)
@@ -160,7 +167,7 @@ public final class Gate implements Pages.Listener {
     /** Stores an arrival. Its main slip waits like the others, unless it has been uncovered already. */
     public void file(Arrival arrival, boolean mainWaits) {
         PendingWrite main = arrival.main();
-        arrival.watched.forEach(relevance::watch);
+        arrival.watched.forEach(constants::check);
         for (PendingWrite slip : arrival.slips.values()) {
             for (Part part : slip.parts.values()) {
                 part.save(batch);
@@ -466,11 +473,11 @@ public final class Gate implements Pages.Listener {
         return hasHeld;
     }
 
-    private Set<PendingWrite.Excuse> excuses(Ticket ticket) {
-        Set<PendingWrite.Excuse> excuses = new LinkedHashSet<>();
+    private Set<Excuse> excuses(Ticket ticket) {
+        Set<Excuse> excuses = new LinkedHashSet<>();
         if (batch.get(Space.EXCUSE.key().tau(ticket.wave)) instanceof byte[] earlier) {
             Decoder in = new Decoder(earlier);
-            excuses.addAll(in.list(() -> PendingWrite.Excuse.read(in)));
+            excuses.addAll(in.list(() -> Excuse.read(in)));
         }
         ticket.slips.forEach(slip -> excuses.addAll(slip.excuses));
         return excuses;
@@ -479,9 +486,14 @@ public final class Gate implements Pages.Listener {
     /** A peer behind which something is stuck that may come here and is not excused, or -1. */
     private long absent(Ticket ticket) {
         ticket.ridden = new TreeSet<>();
-        relevance.isRecovering = isRecovering;
-        for (Notice notice :
-                relevance.missed(ticket.wave, Notice.read(pages.notices(ticket.wave)), () -> excuses(ticket))) {
+        for (Notice notice : new MissedChanges(
+                        plan,
+                        constants.reach(),
+                        facts,
+                        ticket.wave,
+                        excuses(ticket),
+                        isRecovering ? ticket.wave : Tau.NEVER)
+                .among(Notice.read(pages.notices(ticket.wave)))) {
             if (notice.insert().isNone()) {
                 return Notice.link(notice.from(), notice.to());
             }
@@ -492,7 +504,7 @@ public final class Gate implements Pages.Listener {
 
     @Override
     public Notice describe(int to, Tau wave, Tau insert, Change change) {
-        return relevance.describe(to, wave, insert, change);
+        return writer.describe(to, wave, insert, change);
     }
 
     private String name(int from, int to) {

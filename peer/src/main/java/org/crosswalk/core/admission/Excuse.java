@@ -1,0 +1,83 @@
+package org.crosswalk.core.admission;
+
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edit has reached one of this peer's tables. That excuses the edit's stuck changes from being waited for in the same
+ * places, which is the one limit of whole transactions.
+ *
+ * @param edit as {@link #ofEdit} gives it; or the birth of its row, in a repair, which does not know which edit it repeats
+ * @param table the index of the table here
+ * @param kind of the event
+ * @param cells a bit for each column that it has written
+ * @param via the link on which it was stuck before it came, or 0. It excuses nothing that is stuck there
+ */
+public record Excuse(Tau edit, int table, int head, int kind, long cells, int via) {
+    private static final int LAST_BIT = Long.SIZE - 1;
+
+    /** An edit's number, as a birth in no transaction. */
+    public static Tau ofEdit(int number) {
+        return Tau.NONE.inRound(number);
+    }
+
+    /** An end excuses only if it ends every copy, and a delete not while its row's origin may yet accept it. */
+    public static @Nullable Excuse of(Plan plan, Change change, Tau edit, int via) {
+        if ((change.kind == State.END && change.body.root().isNone())
+                || (change.kind == State.ERASE && mayBeAccepted(plan, change))) {
+            return null;
+        }
+        int kind = change.kind == State.START && !change.body.exists() ? State.CHANGE : change.kind;
+        return new Excuse(edit, change.rel.index, change.head, kind, cellsOf(change), via);
+    }
+
+    /** A new row has not reached the columns that it leaves NULL. */
+    private static long cellsOf(Change change) {
+        if (change.kind == State.END || change.kind == State.ERASE) {
+            return -1;
+        }
+        Cell[] given = change.body.cells();
+        long cells = 0;
+        for (int column = 0; column < Math.min(given.length, LAST_BIT); column++) {
+            if (given[column] instanceof Cell cell
+                    && (cell.kind() != Cell.Kind.NULL || !cell.isInsert() || change.kind == State.CHANGE)) {
+                cells |= 1L << column;
+            }
+        }
+        return cells;
+    }
+
+    private static boolean mayBeAccepted(Plan plan, Change erasure) {
+        int home = erasure.body.birth().origin();
+        var peer = plan.network.peers().get(plan.atlas.numbers.name(home));
+        String author = plan.atlas.numbers.name(erasure.tau.origin());
+        return peer != null
+                && home != plan.self
+                && home != erasure.tau.origin()
+                && peer.tables().keySet().stream()
+                        .anyMatch(table -> peer.trust().acceptsDeletes(table, author));
+    }
+
+    public boolean hasWritten(int column) {
+        return (cells >> Math.min(column, LAST_BIT) & 1) != 0;
+    }
+
+    /** Whether it came in its own wave, without having been stuck. */
+    boolean isLive() {
+        return via == 0 && edit.clock() <= 1;
+    }
+
+    public void write(Encoder out) {
+        out.tau(edit).number(table).number(head).number(kind).signed(cells).number(via);
+    }
+
+    public static Excuse read(Decoder in) {
+        return new Excuse(in.tau(), in.integer(), in.integer(), in.integer(), in.signed(), in.integer());
+    }
+}

@@ -1,0 +1,39 @@
+package org.crosswalk.core.admission.reach;
+
+/** What a change does to a table, as a number. The negative ones are about its rows, and the others about one column. */
+public final class Effect {
+    /** A row comes. */
+    public static final int APPEARS = -1;
+    /** A row goes. */
+    public static final int ENDS = -2;
+    /** Any rows of its subject come or go. */
+    public static final int ANYTHING = -3;
+    /** A parent is stated once more, beside one of its children. */
+    public static final int REPEATS = -4;
+
+    static final int LOWEST = REPEATS;
+
+    private Effect() {}
+
+    /** The column is updated. */
+    public static int written(int column) {
+        return 2 * column;
+    }
+
+    /** A statement that gives the column comes or goes. */
+    public static int carried(int column) {
+        return 2 * column + 1;
+    }
+
+    public static boolean isOfColumn(int effect) {
+        return effect >= 0;
+    }
+
+    public static boolean isCarried(int effect) {
+        return effect >= 0 && effect % 2 == 1;
+    }
+
+    public static int column(int effect) {
+        return effect / 2;
+    }
+}

@@ -1,0 +1,19 @@
+package org.crosswalk.core.admission.reach;
+
+/**
+ * Where a change can land at this peer.
+ *
+ * @param table the index of one of this peer's tables
+ * @param effect one on a column, or {@link Effect#APPEARS} for any on the table's rows
+ * @param isGuarded it lands only if the guard of the last mapping is open for its subject
+ * @param isRepeatedParent it lands beside a child, whose mapping repeats this parent
+ */
+public record Place(int table, int effect, boolean isGuarded, boolean isRepeatedParent) {
+    public boolean isColumn() {
+        return Effect.isOfColumn(effect);
+    }
+
+    public int column() {
+        return Effect.column(effect);
+    }
+}

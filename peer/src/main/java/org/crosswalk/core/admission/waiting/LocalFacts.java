@@ -1,0 +1,107 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.reach.Place;
+import org.crosswalk.core.meaning.Binding;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** What this peer's own rows tell of whether a stuck change matters here. */
+final class LocalFacts {
+    private final Plan plan;
+    private final Batch batch;
+    private final Rows rows;
+    private final Visibility visibility;
+
+    LocalFacts(Plan plan, Batch batch, Rows rows, Visibility visibility) {
+        this.plan = plan;
+        this.batch = batch;
+        this.rows = rows;
+        this.visibility = visibility;
+    }
+
+    /** Whether a guard towards this peer has been opened for the subject by then. With 0, the subject is not known. */
+    boolean isGuardOpen(int subject, Tau upTo) {
+        if (subject == 0) {
+            return true;
+        }
+        Row scouts = rows.get(plan.openGuards, List.of(new Value.Int(subject)));
+        rows.reach(scouts, Tau.NONE);
+        return scouts.events.stream().anyMatch(event -> event.tau.txn().isAtMost(upTo))
+                || (batch.get(expectedKey(subject)) instanceof byte[] opener
+                        && new Decoder(opener).tau().isAtMost(upTo));
+    }
+
+    /** A guard row that is on its way counts as open, for later waves too. */
+    void expectGuard(int subject, Tau wave) {
+        batch.put(expectedKey(subject), new Encoder().tau(wave));
+    }
+
+    private static Encoder expectedKey(int subject) {
+        return Space.HERALD.key().fixed32(subject);
+    }
+
+    boolean isBoundBy(Tau txn, Value placeholder) {
+        Row binding = rows.get(plan.bindings, Binding.keyOf(placeholder));
+        rows.reach(binding, txn);
+        return binding.events.stream().anyMatch(event -> event.tau.txn().equals(txn));
+    }
+
+    boolean isMentioned(Value placeholder) {
+        return !rows.get(plan.bindings, Binding.keyOf(placeholder)).events.isEmpty()
+                || Stream.concat(Stream.of(plan.byBoundValue), Visibility.placeholderIndexes(plan).stream())
+                        .anyMatch(index ->
+                                !rows.find(index, List.of(placeholder), null, 1).isEmpty());
+    }
+
+    /** A correction of a row that has left here may have come with the wave that ended the row. The ghost has it, whoever brought it. */
+    boolean isInGhost(Tau wave, Tau birth, Place place) {
+        if (birth.isNone() || !place.isColumn()) {
+            return false;
+        }
+        Rel rel = plan.rels.get(place.table());
+        List<Life> lives = rows.find(rel.byBirth, List.of(Rel.entryOfBirth(birth)), null, Integer.MAX_VALUE).stream()
+                .filter(row -> visibility.state(row).live(rel) == null)
+                .flatMap(row -> row.state().lives(rel).stream())
+                .filter(life -> life.birth.equals(birth))
+                .toList();
+        return lives.stream().noneMatch(Life::isLive)
+                && lives.stream()
+                        .flatMap(life -> life.patches.stream())
+                        .anyMatch(patch -> place.column() < patch.cells().length
+                                && patch.cells()[place.column()] instanceof Cell cell
+                                && cell.author().equals(wave));
+    }
+
+    /** Whether the parents in this table of all rows that the transaction has written here have an entered value in the column. */
+    boolean areParentsFilled(Tau txn, Place place) {
+        Tables tables = new Tables(plan, rows.present());
+        Rel parent = plan.rels.get(place.table());
+        return Part.allOf(batch, txn).stream()
+                .flatMap(Part::items)
+                .map(rows::get)
+                .map(row -> row.rel.isBindings ? null : tables.row(row.rel, row.key))
+                .filter(Objects::nonNull)
+                .flatMap(child -> child.rel().table.foreignKeys().stream()
+                        .filter(key -> key.parent().equals(parent.table.name()))
+                        .map(key -> key.parentColumns().equals(parent.table.key())
+                                ? tables.row(parent, child.at(Rel.ints(key.columns())))
+                                : null))
+                .allMatch(row -> row != null && row.winner(place.column()).kind() == Cell.Kind.ENTERED);
+    }
+}

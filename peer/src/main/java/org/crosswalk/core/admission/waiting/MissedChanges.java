@@ -1,0 +1,137 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.crosswalk.core.admission.Excuse;
+import org.crosswalk.core.admission.reach.Effect;
+import org.crosswalk.core.admission.reach.Place;
+import org.crosswalk.core.admission.reach.Reach;
+import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
+final class MissedChanges {
+    private final Plan plan;
+    private final Reach reach;
+    private final LocalFacts facts;
+    private final Tau wave;
+    private final Map<Tau, List<Excuse>> excusesByEdit;
+    private final Tau guardsUpTo;
+    private final Map<Place, Boolean> filledParents = new HashMap<>();
+
+    /** Guards that were opened after {@code guardsUpTo} do not count. */
+    MissedChanges(Plan plan, Reach reach, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
+        this.plan = plan;
+        this.reach = reach;
+        this.facts = facts;
+        this.wave = wave;
+        this.guardsUpTo = guardsUpTo;
+        excusesByEdit = excuses.stream().collect(Collectors.groupingBy(Excuse::edit));
+    }
+
+    /** The riders that are missed, and at most one other notice, which is the last. */
+    List<Notice> among(List<Notice> notices) {
+        for (Notice notice : notices) {
+            if (reach.opensGuardHere(notice.constants()) && !facts.isGuardOpen(notice.subject(), guardsUpTo)) {
+                facts.expectGuard(notice.subject(), wave);
+            }
+        }
+        List<Notice> missed = new ArrayList<>();
+        for (Notice notice : notices) {
+            if (notice.placeholder() instanceof Value placeholder
+                    ? missesBinding(notice, placeholder)
+                    : notice.effects().stream().anyMatch(effect -> misses(notice, effect))) {
+                missed.add(notice);
+                if (notice.insert().isNone()) {
+                    break;
+                }
+            }
+        }
+        return missed;
+    }
+
+    /** The search by route comes last, since it costs most. */
+    private boolean misses(Notice notice, Notice.Effect effect) {
+        if (!reach.knows(notice.head())) {
+            return true;
+        }
+        int kind = effect.kind() == NoticeWriter.ERASES ? Effect.ENDS : effect.kind();
+        List<Place> places = reach.atMost(notice.head(), kind).toList();
+        boolean isOpen = places.stream().anyMatch(Place::isGuarded) && facts.isGuardOpen(notice.subject(), guardsUpTo);
+        List<Place> lacking = places.stream()
+                .filter(place -> (isOpen || !place.isGuarded())
+                        && !hasLanded(notice, effect.kind(), place)
+                        && !isExcused(notice, effect.kind(), place))
+                .toList();
+        return !lacking.isEmpty()
+                && reach.of(notice.head(), kind, effect.route())
+                        .anyMatch(place -> lacking.contains(place) && !facts.isInGhost(wave, notice.birth(), place));
+    }
+
+    /**
+     * A binding matters where its placeholder is mentioned, until some binding of it by that transaction is here. It also
+     * matters beyond each mapping that tests the placeholder.
+     */
+    private boolean missesBinding(Notice notice, Value placeholder) {
+        return (notice.from() != plan.self
+                        && !facts.isBoundBy(notice.birth(), placeholder)
+                        && facts.isMentioned(placeholder))
+                || reach.ofBindingAt(notice.to()).anyMatch(place -> !isExcused(notice, Effect.ANYTHING, place));
+    }
+
+    /** What has gone into this peer's own repair has reached the places to which it was addressed. */
+    private boolean hasLanded(Notice notice, int effect, Place place) {
+        if (!notice.isPutOff() || notice.to() != plan.self || effect == NoticeWriter.ERASES) {
+            return false;
+        } else if (place.isRepeatedParent()) {
+            return true;
+        } else if (plan.rels.get(place.table()).id != reach.tableOf(notice.head())) {
+            return false;
+        }
+        return Effect.isOfColumn(effect)
+                ? place.effect() == effect
+                : !place.isColumn() || (effect == Effect.ENDS && reach.gives(notice.head(), place.column()));
+    }
+
+    private boolean isExcused(Notice notice, int effect, Place place) {
+        List<Excuse> excuses = new ArrayList<>(excusesByEdit.getOrDefault(Excuse.ofEdit(notice.edit()), List.of()));
+        excuses.addAll(notice.birth().clock() > 1 ? excusesByEdit.getOrDefault(notice.birth(), List.of()) : List.of());
+        return excuses.stream().anyMatch(excuse -> covers(excuse, notice, effect, place))
+                || (excuses.stream().anyMatch(excuse -> refers(excuse.table(), place.table()))
+                        && hasParents(effect, place));
+    }
+
+    private boolean covers(Excuse excuse, Notice notice, int effect, Place place) {
+        if (excuse.via() == Notice.via(notice.from(), notice.to())
+                || excuse.table() != place.table()
+                || (effect == NoticeWriter.ERASES && excuse.kind() != State.END && excuse.kind() != State.ERASE)) {
+            return false;
+        }
+        // An update keeps all that its statement carries.
+        boolean isKept = Effect.isCarried(place.effect()) && excuse.kind() == State.CHANGE;
+        return !place.isColumn()
+                || (reach.gives(excuse.head(), place.column()) && (isKept || excuse.hasWritten(place.column())));
+    }
+
+    /** A row that has come has its parents here. To repeat them is no news, unless it fills a cell, or the row takes them away. */
+    private boolean hasParents(int effect, Place place) {
+        boolean repeats = effect == Effect.REPEATS
+                || (place.isRepeatedParent() && effect != Effect.ENDS && effect != NoticeWriter.ERASES);
+        return repeats
+                && (!place.isColumn()
+                        || filledParents.computeIfAbsent(place, _ -> facts.areParentsFilled(wave, place)));
+    }
+
+    private boolean refers(int child, int parent) {
+        String name = plan.rels.get(parent).table.name();
+        return plan.rels.get(child).table.foreignKeys().stream()
+                .anyMatch(key -> key.parent().equals(name));
+    }
+}

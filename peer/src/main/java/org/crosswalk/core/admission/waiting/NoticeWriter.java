@@ -1,0 +1,151 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.crosswalk.core.admission.reach.Effect;
+import org.crosswalk.core.admission.reach.Guards;
+import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Says of a change that is stuck at this peer what others need to know of it, without its values. */
+final class NoticeWriter {
+    /** The effect of a delete that may be accepted further on. It reaches what an end does, but only a delete or an end excuses it. */
+    static final int ERASES = Effect.REPEATS - 1;
+
+    private final Plan plan;
+    private final Rows rows;
+    private final Guards guards;
+    private final Constants constants;
+    private final LocalFacts facts;
+    private final Predicate<Tau> isUnsettled;
+
+    NoticeWriter(
+            Plan plan, Rows rows, Guards guards, Constants constants, LocalFacts facts, Predicate<Tau> isUnsettled) {
+        this.plan = plan;
+        this.rows = rows;
+        this.guards = guards;
+        this.constants = constants;
+        this.facts = facts;
+        this.isUnsettled = isUnsettled;
+    }
+
+    /** Null if no reader can come to see anything of it. */
+    @Nullable
+    Notice describe(int to, Tau wave, Tau insert, Change change) {
+        if (change.head == Plan.SCOUT) {
+            return describeBinding(to, insert, change);
+        }
+        Value subject = constants.reach().subject(change.head, change.key, change.row);
+        List<Notice.Effect> effects = effects(wave, change);
+        return new Notice(
+                plan.self,
+                to,
+                insert,
+                change.head,
+                change.edit,
+                birth(change),
+                insert.isNone() && isTested(change, effects) ? tagOfKey(plan, change) : 0,
+                subject == null ? 0 : plan.tag(subject),
+                subject == null ? Set.of() : guardConstants(subject, wave, change),
+                effects,
+                null,
+                false);
+    }
+
+    /** An older binding that follows its placeholder to one more neighbour is news only with the row that mentions it. */
+    private @Nullable Notice describeBinding(int to, Tau insert, Change change) {
+        Tau txn = change.tau.txn();
+        Value placeholder = change.row.getFirst();
+        if (change.key.length > 0 || !facts.isBoundBy(txn, placeholder)) {
+            return null;
+        }
+        return new Notice(
+                plan.self, to, insert, Plan.SCOUT, change.edit, txn, 0, 0, Set.of(), List.of(), placeholder, false);
+    }
+
+    static Tau birth(Change change) {
+        return change.body.birth().isSome() ? change.body.birth() : change.body.member();
+    }
+
+    /** It is never 0. */
+    static int tagOfKey(Plan plan, Change change) {
+        int tag = 0;
+        for (Value value : change.row) {
+            tag = tag * 31 + plan.tag(value);
+        }
+        return tag | 1;
+    }
+
+    /** The guards that the subject's rows may yet open. Scouts have told of all that settled guard rows open. */
+    private Set<Integer> guardConstants(Value subject, Tau wave, Change change) {
+        Set<Integer> tags = new TreeSet<>();
+        Set<Tau> entered = new HashSet<>();
+        guards.forEach(rows.present(), subject, (constant, life) -> {
+            if (life.birth.txn().isAtMost(wave)) {
+                entered.add(life.birth.txn());
+                tags.add(plan.tag(constant));
+            }
+        });
+        if (entered.stream().noneMatch(isUnsettled)) {
+            tags.clear();
+        }
+        boolean mayBeGuardRow = change.row.size() == 2 && change.kind != State.END && change.count > 0;
+        if (mayBeGuardRow) {
+            change.row.forEach(value -> tags.add(plan.tag(value)));
+        }
+        tags.removeIf(tag -> !constants.reach().isGuardConstant(tag));
+        return tags;
+    }
+
+    private boolean isTested(Change change, List<Notice.Effect> effects) {
+        if (change.kind == State.END || (change.count < 0 && change.body.exists())) {
+            return constants.reach().isTested(change.head, Effect.ENDS);
+        }
+        return change.kind == State.CHANGE
+                && effects.stream()
+                        .anyMatch(effect -> Effect.isOfColumn(effect.kind())
+                                && constants.reach().isTested(change.head, effect.kind()));
+    }
+
+    private List<Notice.Effect> effects(Tau wave, Change change) {
+        Claim body = change.body;
+        Route route = body.exists() ? body.route() : Route.EMPTY;
+        if (change.kind == State.ERASE) {
+            int effect = body.cells().length == 0 ? ERASES : Effect.written(body.cells().length - 1);
+            return List.of(new Notice.Effect(effect, Route.EMPTY));
+        }
+        boolean repeats = change.kind == Change.COUNT && plan.head(change.head).repeatsParent();
+        if (change.kind == State.END || (body.exists() && change.count < 0 && !repeats)) {
+            return List.of(new Notice.Effect(
+                    change.kind == State.END && change.count < 0 ? Effect.ANYTHING : Effect.ENDS, route));
+        }
+        Set<Notice.Effect> effects = new LinkedHashSet<>();
+        if (body.exists()) {
+            effects.add(new Notice.Effect(repeats ? Effect.REPEATS : Effect.APPEARS, route));
+        }
+        boolean comes = body.exists() && !repeats && change.kind != State.CHANGE;
+        for (int column = 0; column < body.cells().length; column++) {
+            for (Cell cell = body.cells()[column]; cell != null; cell = cell.next()) {
+                boolean isUpdate = cell.author().equals(wave) && !cell.author().equals(body.root());
+                if (comes ? cell.kind() != Cell.Kind.NULL : !repeats || isUpdate) {
+                    effects.add(
+                            new Notice.Effect(comes ? Effect.carried(column) : Effect.written(column), cell.route()));
+                }
+            }
+        }
+        return List.copyOf(effects);
+    }
+}
