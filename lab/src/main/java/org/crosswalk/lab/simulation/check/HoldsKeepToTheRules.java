@@ -1,5 +1,7 @@
 package org.crosswalk.lab.simulation.check;
 
+import org.crosswalk.lab.sim.Constraints;
+
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.lab.holds.HoldsOracle;
@@ -18,10 +20,16 @@ record HoldsKeepToTheRules(Scene scene) implements Expectation.Judge {
                 Scene.holds(host.engine()).stream().map(Hold::transaction).collect(Collectors.toSet());
         HoldsOracle oracle = new HoldsOracle(expected.run().at(host.name()));
         oracle.judge(host.tables(), held).ifPresent(objection -> {
-            throw new Violation(this, objection.broken().name(), objection.text());
+            throw new Violation(this, objection.broken().name(), objection.text() + reasons(host));
         });
         if (!held.isEmpty()) {
             scene.count("sets of holds judged " + (oracle.isExact() ? "exactly" : "by their properties"), 1);
         }
+    }
+
+    private static String reasons(Host host) {
+        return Scene.holds(host.engine()).stream()
+                .map(hold -> "\n  %s is held for %s%s: %s".formatted(hold.transaction(), hold.table().name(), Constraints.text(hold.key()), hold.message()))
+                .collect(Collectors.joining());
     }
 }
