@@ -21,18 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions of other peers that show although they need a held one. */
 record Followers(Reading reading) {
+    /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
+    boolean hasArguableOne() {
+        return inputsByTransaction().values().stream()
+                .anyMatch(inputs -> inputs.stream().anyMatch(input -> !input.isCounted()
+                        && updatesAHeldRow(input, inputs, row(input, reading.shown(), input.tau().txn().inRound(Tau.ROUNDS)))));
+    }
+
     List<Fault> faults() {
-        if (reading.held().isEmpty()) {
-            return List.of();
-        }
         Plan plan = reading.plan();
-        Map<Tau, List<Input>> byTransaction = reading.whole()
-                .inputs()
-                .filter(input -> input.tau().origin() != plan.self && !reading.isHeld(input.tau()))
-                .filter(input -> input.item().rel().table != null)
-                .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
         // Only the first, since holding it may spare a later one.
-        return byTransaction.entrySet().stream()
+        return inputsByTransaction().entrySet().stream()
                 .flatMap(entry -> why(entry.getKey(), entry.getValue()).stream()
                         .map(why -> new Fault(
                                 Fault.Kind.NEEDS_A_HELD_ONE,
@@ -55,6 +54,18 @@ record Followers(Reading reading) {
                                 && other.txn().isBefore(txn));
     }
 
+    /** Of those that might need a held one. */
+private Map<Tau, List<Input>> inputsByTransaction() {
+if (reading.held().isEmpty()) {
+            return Map.of();
+        }
+        return reading.whole()
+                .inputs()
+                .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input.tau()))
+                .filter(input -> input.item().rel().table != null)
+                .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
+}
+
     private Optional<String> why(Tau txn, List<Input> inputs) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
             return Optional.of("follows a held one under strict_order");
@@ -64,7 +75,7 @@ record Followers(Reading reading) {
                     + Constraints.text(input.item().key());
             if (input.body().needs(txn).any(reading::isHeld)) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
-            } else if (updatesAHeldRow(input, inputs)) {
+            } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
             } else if (takesAKeptKey(input)) {
                 return Optional.of("takes the key " + row + ", which only a hold keeps");
@@ -80,9 +91,8 @@ record Followers(Reading reading) {
         return inputs.stream().anyMatch(input -> !input.isCounted() || matches.getOrDefault(input.source(), 0) != 0);
     }
 
-    private boolean updatesAHeldRow(Input input, List<Input> ofItsTransaction) {
+    private boolean updatesAHeldRow(Input input, List<Input> ofItsTransaction, @Nullable Life seen) {
         Life real = rowBefore(input, reading.whole());
-        Life seen = rowBefore(input, reading.shown());
         return givesValues(input)
                 && real != null
                 && (input.body().birth().isNone()
@@ -113,9 +123,13 @@ record Followers(Reading reading) {
     }
 
     private static @Nullable Life rowBefore(Input input, Receiver peer) {
+return row(input, peer, input.tau().txn());
+}
+
+private static @Nullable Life row(Input input, Receiver peer, Tau before) {
         Rel rel = input.item().rel();
         return rel.isBindings
                 ? null
-                : peer.before(input.tau().txn()).state(rel, input.item().key()).live(rel);
+                : peer.before(before).state(rel, input.item().key()).live(rel);
     }
 }

@@ -88,13 +88,17 @@ public final class HoldsOracle {
     /** Empty if some fault on the way has no plain culprit. */
     private static Optional<Reading> holdCulprits(Reading reading) {
         List<Fault> faults = reading.faults();
-        if (faults.isEmpty()) {
-            return Optional.of(reading);
-        } else if (faults.stream().anyMatch(fault -> fault.culprit() == null)) {
+        if (faults.stream().anyMatch(fault -> fault.culprit() == null) || isArguable(reading, faults)) {
             return Optional.empty();
+        } else if (faults.isEmpty()) {
+            return Optional.of(reading);
         }
         return holdCulprits(reading.with(faults.stream().map(Fault::culprit).collect(Collectors.toSet())));
     }
+
+private static boolean isArguable(Reading reading, List<Fault> faults) {
+ return faults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NEEDS_A_HELD_ONE) && new Followers(reading).hasArguableOne();
+}
 
     private static Reading liftWhatCanBe(Reading reading) {
         return needless(reading)
@@ -105,7 +109,7 @@ public final class HoldsOracle {
     /** The oldest hold that can be lifted. */
     private static Optional<Writer> needless(Reading reading) {
         return decisive(reading).stream()
-                .filter(writer -> reading.without(writer).faults().isEmpty())
+                .filter(writer -> !reading.without(writer).isInDoubt())
                 .findFirst();
     }
 

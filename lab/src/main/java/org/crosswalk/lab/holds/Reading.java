@@ -69,6 +69,11 @@ final class Reading {
         return faults.isEmpty() ? new Breaches(this).faults() : faults;
     }
 
+    /** Whether the rules allow holding more. */
+boolean isInDoubt() {
+return !faults().isEmpty() || new Followers(this).hasArguableOne();
+}
+
     private boolean isHeld(Input input) {
         return isHeld(input.tau()) || held.contains(Writer.of(input, plan()));
     }

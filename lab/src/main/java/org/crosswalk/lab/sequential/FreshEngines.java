@@ -45,14 +45,12 @@ public final class FreshEngines {
         SortedMap<Tau, Runnable> moves = new TreeMap<>();
         editions.forEach(
                 next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefinition.apply(bench, next)));
-        for (Host host : log.cluster().hosts()) {
-            Log.on(host.disk()).forEach((stamp, entry) -> {
-                // A peer logs an edition by itself, so its twin will too.
-                if (editions.isEmpty() || run.hasEdits(stamp)) {
-                    moves.put(stamp, () -> enter(host.name(), stamp, entry));
-                }
-            });
-        }
+log.entries().forEach((stamp, entry) -> {
+ // A peer logs an edition by itself, so its twin will too.
+ if (editions.isEmpty() || run.hasEdits(stamp)) {
+   moves.put(stamp, () -> enter(run.origin(stamp), stamp, entry));
+ }
+});
         moves.forEach((stamp, move) -> {
             if (done.add(stamp)) {
                 move.run();

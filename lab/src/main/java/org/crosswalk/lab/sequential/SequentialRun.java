@@ -80,10 +80,8 @@ public final class SequentialRun {
 
     /** Runs the rest of such a log. */
     public void catchUp(Log log) {
-        for (Tau stamp : stamps(log)) {
-            if (!done.add(stamp)) {
-                continue;
-            }
+        for (Tau stamp : rest(log)) {
+done.add(stamp);
             if (editions.contains(stamp)) {
                 run(stamp, new TreeSet<>(peers.keySet()));
             } else {
@@ -91,6 +89,15 @@ public final class SequentialRun {
             }
         }
     }
+
+    /** The stamps of the log that it has not run. */
+public NavigableSet<Tau> rest(Log log) {
+return new TreeSet<>(Sets.difference(stamps(log), done));
+}
+
+public String origin(Tau stamp) {
+ return name(peer(stamp.origin()).plan());
+}
 
     public Receiver at(String peer) {
         return peers.values().stream()

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** The third core, whose quiet phases are judged by running the logs one transaction at a time. */
 public final class ThirdCore implements Insides, Checker {
     private final Scene scene;
+    private final StepsShowWholeTransactions steps;
     private @Nullable Expectation expected;
 
     public ThirdCore(Scene scene) {
         this.scene = scene;
+steps = new StepsShowWholeTransactions(scene);
     }
 
     @Override
@@ -33,12 +35,15 @@ public final class ThirdCore implements Insides, Checker {
 
     @Override
     public List<Checker> checkers() {
-        return List.of(this);
+        return List.of(this, steps);
     }
 
     @Override
     public void settled(long workMs) {
         Log log = Log.of(scene.network(), scene.cluster());
+if (expected != null) {
+steps.judge(expected, log);
+}
         expected = expected == null ? Expectation.of(log, FreshEngines.Redefinition.PLAIN) : expected.after(log);
         expected.require(scene);
     }
