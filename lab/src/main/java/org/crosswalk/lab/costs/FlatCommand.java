@@ -233,7 +233,7 @@ public final class FlatCommand implements Runnable {
     }
 
     private void expect(int exams, long held) {
-        var c = bench.engines.get("c");
+        var c = bench.engine("c");
         int found = c.rows(network.peer("c").tables().get("exam"), null, Integer.MAX_VALUE)
                 .size();
         if (found != exams
@@ -319,7 +319,7 @@ public final class FlatCommand implements Runnable {
                                     List.of(new Value.Int(1)),
                                     Map.of(2, new Value.Int(1))));
                     System.out.println("an update of an unread column of their term: " + bench.report(1) + "; b has "
-                            + bench.engines
+                            + bench.engines()
                                     .get("b")
                                     .rows(network.peer("b").tables().get("found"), null, Integer.MAX_VALUE)
                                     .size()

@@ -12,6 +12,7 @@ import org.crosswalk.definition.Laptop;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.lab.costs.Bench;
+import org.crosswalk.lab.costs.Costs;
 import org.crosswalk.network.Network;
 import org.crosswalk.value.Tau;
 
@@ -82,7 +83,8 @@ public final class ChangeCosts {
                         .tables()
                         .isEmpty())
                 .count();
-        System.out.println(what + ": " + concerned + " peers step speakers, " + bench.peersThatWroteRows()
-                + " write rows, " + bench.changes + " visible changes; " + bench.report(1));
+        System.out.println(
+                what + ": " + concerned + " peers step speakers, " + bench.peersThatWroteRows() + " write rows, "
+                        + bench.costs().of(Costs.Count.SHOWN_CHANGES) + " visible changes; " + bench.report(1));
     }
 }

@@ -24,8 +24,15 @@ record Followers(Reading reading) {
     /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
     boolean hasArguableOne() {
         return inputsByTransaction().values().stream()
-                .anyMatch(inputs -> inputs.stream().anyMatch(input -> !input.isCounted()
-                        && updatesAHeldRow(input, inputs, row(input, reading.shown(), input.tau().txn().inRound(Tau.ROUNDS)))));
+                .anyMatch(inputs -> inputs.stream()
+                        .anyMatch(input -> !input.isCounted()
+                                && updatesAHeldRow(
+                                        input,
+                                        inputs,
+                                        row(
+                                                input,
+                                                reading.shown(),
+                                                input.tau().txn().inRound(Tau.ROUNDS)))));
     }
 
     List<Fault> faults() {
@@ -55,8 +62,8 @@ record Followers(Reading reading) {
     }
 
     /** Of those that might need a held one. */
-private Map<Tau, List<Input>> inputsByTransaction() {
-if (reading.held().isEmpty()) {
+    private Map<Tau, List<Input>> inputsByTransaction() {
+        if (reading.held().isEmpty()) {
             return Map.of();
         }
         return reading.whole()
@@ -64,7 +71,7 @@ if (reading.held().isEmpty()) {
                 .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input.tau()))
                 .filter(input -> input.item().rel().table != null)
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
-}
+    }
 
     private Optional<String> why(Tau txn, List<Input> inputs) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
@@ -123,10 +130,10 @@ if (reading.held().isEmpty()) {
     }
 
     private static @Nullable Life rowBefore(Input input, Receiver peer) {
-return row(input, peer, input.tau().txn());
-}
+        return row(input, peer, input.tau().txn());
+    }
 
-private static @Nullable Life row(Input input, Receiver peer, Tau before) {
+    private static @Nullable Life row(Input input, Receiver peer, Tau before) {
         Rel rel = input.item().rel();
         return rel.isBindings
                 ? null

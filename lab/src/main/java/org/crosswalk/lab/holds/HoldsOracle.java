@@ -96,9 +96,10 @@ public final class HoldsOracle {
         return holdCulprits(reading.with(faults.stream().map(Fault::culprit).collect(Collectors.toSet())));
     }
 
-private static boolean isArguable(Reading reading, List<Fault> faults) {
- return faults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NEEDS_A_HELD_ONE) && new Followers(reading).hasArguableOne();
-}
+    private static boolean isArguable(Reading reading, List<Fault> faults) {
+        return faults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NEEDS_A_HELD_ONE)
+                && new Followers(reading).hasArguableOne();
+    }
 
     private static Reading liftWhatCanBe(Reading reading) {
         return needless(reading)

@@ -70,9 +70,9 @@ final class Reading {
     }
 
     /** Whether the rules allow holding more. */
-boolean isInDoubt() {
-return !faults().isEmpty() || new Followers(this).hasArguableOne();
-}
+    boolean isInDoubt() {
+        return !faults().isEmpty() || new Followers(this).hasArguableOne();
+    }
 
     private boolean isHeld(Input input) {
         return isHeld(input.tau()) || held.contains(Writer.of(input, plan()));

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.costs.Bench;
+import org.crosswalk.lab.costs.Costs;
 import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.lab.sim.Host;
 import org.crosswalk.network.Network;
 import org.crosswalk.value.Tau;
 
@@ -45,12 +45,12 @@ public final class FreshEngines {
         SortedMap<Tau, Runnable> moves = new TreeMap<>();
         editions.forEach(
                 next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefinition.apply(bench, next)));
-log.entries().forEach((stamp, entry) -> {
- // A peer logs an edition by itself, so its twin will too.
- if (editions.isEmpty() || run.hasEdits(stamp)) {
-   moves.put(stamp, () -> enter(run.origin(stamp), stamp, entry));
- }
-});
+        log.entries().forEach((stamp, entry) -> {
+            // A peer logs an edition by itself, so its twin will too.
+            if (editions.isEmpty() || run.hasEdits(stamp)) {
+                moves.put(stamp, () -> enter(run.origin(stamp), stamp, entry));
+            }
+        });
         moves.forEach((stamp, move) -> {
             if (done.add(stamp)) {
                 move.run();
@@ -59,15 +59,15 @@ log.entries().forEach((stamp, entry) -> {
     }
 
     public Engine engine(String peer) {
-        return requireNonNull(bench.engines.get(peer));
+        return bench.engine(peer);
     }
 
     public long frameBytes() {
-        return bench.frameBytes;
+        return bench.costs().of(Costs.Count.SENT_BYTES);
     }
 
     private void enter(String origin, Tau stamp, byte[] entry) {
-        if (bench.engines.get(origin) instanceof ThirdEngine engine) {
+        if (bench.engines().get(origin) instanceof ThirdEngine engine) {
             engine.enter(stamp, entry);
             bench.wake(origin);
             bench.settle();

@@ -45,9 +45,9 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
         return stamps;
     }
 
-public Log upTo(Tau stamp) {
- return new Log(network, cluster, entries.headMap(stamp.next()));
-}
+    public Log upTo(Tau stamp) {
+        return new Log(network, cluster, entries.headMap(stamp.next()));
+    }
 
     /** Each definition that the network has had, the first first. */
     public List<Network> editions() {

@@ -81,7 +81,7 @@ public final class SequentialRun {
     /** Runs the rest of such a log. */
     public void catchUp(Log log) {
         for (Tau stamp : rest(log)) {
-done.add(stamp);
+            done.add(stamp);
             if (editions.contains(stamp)) {
                 run(stamp, new TreeSet<>(peers.keySet()));
             } else {
@@ -91,13 +91,13 @@ done.add(stamp);
     }
 
     /** The stamps of the log that it has not run. */
-public NavigableSet<Tau> rest(Log log) {
-return new TreeSet<>(Sets.difference(stamps(log), done));
-}
+    public NavigableSet<Tau> rest(Log log) {
+        return new TreeSet<>(Sets.difference(stamps(log), done));
+    }
 
-public String origin(Tau stamp) {
- return name(peer(stamp.origin()).plan());
-}
+    public String origin(Tau stamp) {
+        return name(peer(stamp.origin()).plan());
+    }
 
     public Receiver at(String peer) {
         return peers.values().stream()

@@ -55,7 +55,7 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
 
     private static Set<String> rows(Bench bench, Network network, Set<String> peers) {
         return peers.stream()
-                .flatMap(peer -> named(Tables.readFrom(requireNonNull(bench.engines.get(peer)), network.peer(peer))))
+                .flatMap(peer -> named(Tables.readFrom(bench.engine(peer), network.peer(peer))))
                 .collect(Collectors.toSet());
     }
 

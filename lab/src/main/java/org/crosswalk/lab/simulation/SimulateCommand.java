@@ -1,5 +1,6 @@
 package org.crosswalk.lab.simulation;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,12 +40,15 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "FIRST", description = "The first seed (default: 0).")
     private @Nullable Long firstSeed;
 
+    @Option(names = "--only", split = ",", paramLabel = "SEED", description = "These seeds, in place of a range.")
+    private List<Long> only = new ArrayList<>();
+
     @Option(
             names = "--features",
             split = ",",
             paramLabel = "FEATURE",
             description = "Draw only from these: ${COMPLETION-CANDIDATES}.")
-    private List<Feature> only = new ArrayList<>();
+    private List<Feature> features = new ArrayList<>();
 
     @Option(names = "--without", split = ",", paramLabel = "FEATURE", description = "Never draw these.")
     private List<Feature> without = new ArrayList<>();
@@ -84,18 +88,19 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, ExecutionException, IOException {
-        Set<Feature> allowed = only.isEmpty() ? EnumSet.allOf(Feature.class) : EnumSet.copyOf(only);
+        Set<Feature> allowed = features.isEmpty() ? EnumSet.allOf(Feature.class) : EnumSet.copyOf(features);
         without.forEach(allowed::remove);
         Menu menu = new Menu(allowed, Set.copyOf(with));
         Case kept = replay == null ? null : CaseReader.read(Files.readString(replay));
         long first = Objects.requireNonNullElse(firstSeed, kept == null ? 0L : kept.seed());
         int count = Objects.requireNonNullElse(seeds, firstSeed == null ? 1_000 : 1);
+        List<Long> all =
+                only.isEmpty() ? LongStream.range(first, first + count).boxed().toList() : only;
         Findings findings = new Findings(shrink);
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            for (long from = first; from < first + count; from += SEEDS_AT_A_TIME) {
-                List<Future<Verdict>> verdicts = LongStream.range(from, Math.min(from + SEEDS_AT_A_TIME, first + count))
-                        .mapToObj(seed ->
-                                pool.submit(() -> play(kept == null ? Case.drawn(seed, menu) : kept.with(seed))))
+            for (List<Long> some : Lists.partition(all, SEEDS_AT_A_TIME)) {
+                List<Future<Verdict>> verdicts = some.stream()
+                        .map(seed -> pool.submit(() -> play(kept == null ? Case.drawn(seed, menu) : kept.with(seed))))
                         .toList();
                 for (Future<Verdict> verdict : verdicts) {
                     findings.add(verdict.get());

@@ -1,10 +1,9 @@
 package org.crosswalk.lab.simulation.check;
 
-import org.crosswalk.lab.sim.Constraints;
-
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.lab.holds.HoldsOracle;
+import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.protocol.Hold;
 
@@ -29,7 +28,9 @@ record HoldsKeepToTheRules(Scene scene) implements Expectation.Judge {
 
     private static String reasons(Host host) {
         return Scene.holds(host.engine()).stream()
-                .map(hold -> "\n  %s is held for %s%s: %s".formatted(hold.transaction(), hold.table().name(), Constraints.text(hold.key()), hold.message()))
+                .map(hold -> "\n  %s is held for %s%s: %s"
+                        .formatted(
+                                hold.transaction(), hold.table().name(), Constraints.text(hold.key()), hold.message()))
                 .collect(Collectors.joining());
     }
 }

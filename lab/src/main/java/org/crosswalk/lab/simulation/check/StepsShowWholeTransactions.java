@@ -1,19 +1,20 @@
 package org.crosswalk.lab.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.crosswalk.lab.sequential.Contrast;
 import java.util.HashMap;
 import java.util.List;
-import org.crosswalk.lab.sequential.Log;
 import java.util.Map;
-import org.crosswalk.network.Mapping;
 import java.util.Set;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Tau;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
+import org.crosswalk.lab.sequential.Contrast;
+import org.crosswalk.lab.sequential.Log;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Tau;
 
 /**
  * Promise 2, exactly, between two quiet phases in which one origin has edited and nothing has failed. After each step, another peer's tables
@@ -48,8 +49,12 @@ final class StepsShowWholeTransactions implements Checker {
     /** Takes what was expected at the last quiet phase through the transactions since, if it can judge those. */
     void judge(Expectation expected, Log log) {
         List<Tau> fresh = List.copyOf(expected.run().rest(log));
-        List<String> origins = fresh.stream().map(expected.run()::origin).distinct().toList();
-        if (isDisturbed || origins.size() != 1 || !expected.run().isBeginningOf(log) || hasGivingLaptop(origins.getFirst())) {
+        List<String> origins =
+                fresh.stream().map(expected.run()::origin).distinct().toList();
+        if (isDisturbed
+                || origins.size() != 1
+                || !expected.run().isBeginningOf(log)
+                || hasGivingLaptop(origins.getFirst())) {
             return;
         }
         shown.remove(origins.getFirst());
@@ -65,10 +70,12 @@ final class StepsShowWholeTransactions implements Checker {
         for (Set<String> state : states) {
             if (!left.contains(state)) {
                 String nearest = left.stream()
-                        .map(rows -> Contrast.of("the nearest differ", rows, state).orElseThrow())
+                        .map(rows ->
+                                Contrast.of("the nearest differ", rows, state).orElseThrow())
                         .min(Comparator.comparingInt(String::length))
                         .orElseThrow();
-                throw new Violation(this, "a step at %s shows no whole transactions, or goes back; %s".formatted(peer, nearest));
+                throw new Violation(
+                        this, "a step at %s shows no whole transactions, or goes back; %s".formatted(peer, nearest));
             }
             left = left.subList(left.indexOf(state), left.size());
             scene.count("steps judged exactly", 1);
@@ -77,7 +84,8 @@ final class StepsShowWholeTransactions implements Checker {
 
     private void note(Expectation expected, Map<String, List<Set<String>>> whole) {
         for (String peer : shown.keySet()) {
-            Tables tables = Tables.readFrom(expected.fresh().engine(peer), scene.network().peer(peer));
+            Tables tables = Tables.readFrom(
+                    expected.fresh().engine(peer), scene.network().peer(peer));
             whole.computeIfAbsent(peer, _ -> new ArrayList<>()).add(Contrast.rows(tables));
         }
     }
@@ -85,6 +93,7 @@ final class StepsShowWholeTransactions implements Checker {
     private boolean hasGivingLaptop(String origin) {
         return scene.network().mappings().stream()
                 .map(Mapping::source)
-                .anyMatch(source -> !source.equals(origin) && scene.network().peer(source).link() == null);
+                .anyMatch(source ->
+                        !source.equals(origin) && scene.network().peer(source).link() == null);
     }
 }

@@ -18,7 +18,7 @@ public final class ThirdCore implements Insides, Checker {
 
     public ThirdCore(Scene scene) {
         this.scene = scene;
-steps = new StepsShowWholeTransactions(scene);
+        steps = new StepsShowWholeTransactions(scene);
     }
 
     @Override
@@ -41,9 +41,9 @@ steps = new StepsShowWholeTransactions(scene);
     @Override
     public void settled(long workMs) {
         Log log = Log.of(scene.network(), scene.cluster());
-if (expected != null) {
-steps.judge(expected, log);
-}
+        if (expected != null) {
+            steps.judge(expected, log);
+        }
         expected = expected == null ? Expectation.of(log, FreshEngines.Redefinition.PLAIN) : expected.after(log);
         expected.require(scene);
     }
