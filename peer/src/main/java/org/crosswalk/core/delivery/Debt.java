@@ -1,39 +1,53 @@
 package org.crosswalk.core.delivery;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** An answer that this peer owes: for a message to its sender, or for a wave's root to the page. The outbox says which there are. */
+/** An answer that this peer owes: for a message to its sender, or for a wave's root to the page. */
 public final class Debt {
     /** Null for a root. */
-    final Link from;
+    final @Nullable Link from;
 
     final int feed;
-    /** The message's number, or for a root the wave. */
+
+    /** The message's number. Number 0 has inherited what the sender's earlier lives had caused. */
     final long seq;
 
+    /** Of a root. */
     final Tau wave;
-    final Set<Link.Entry> entries = new LinkedHashSet<>(4);
+
+    /** The messages that it has caused, and that are not done. */
+    final Set<Entry> entries = new LinkedHashSet<>(4);
+
+    /** A laptop's messages that have gone into this root. */
+    final List<Long> laptopSeqs = new ArrayList<>(0);
+
     /** Open entries, and unfinished work. */
     int open;
 
     int work;
     int openWeight;
+
     /** The wave, if the message has been stuck on its way here. */
     Tau lateWave = Tau.NONE;
-    /** A ward's messages that have gone into this root. */
-    List<Long> wardSeqs;
 
-    Debt(Link from, long seq, Tau wave) {
+    Debt(@Nullable Link from, long seq, Tau wave) {
         this.from = from;
         this.seq = seq;
         this.wave = wave;
         feed = from == null ? 0 : from.feed;
     }
 
+    /** How many changes of it are under way on links that are waited for. */
     public int openWeight() {
         return openWeight;
+    }
+
+    boolean isRootOf(int origin) {
+        return from == null && wave.origin() == origin;
     }
 }

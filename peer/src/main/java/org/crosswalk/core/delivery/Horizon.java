@@ -3,7 +3,6 @@ package org.crosswalk.core.delivery;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +64,8 @@ public final class Horizon {
         hasTaken = true;
     }
 
-    void read(Link link, Decoder in, long nowMs) {
-        int peer = in.integer();
-        Floor floor = new Floor(in.tau(), in.number(), nowMs, link);
+    void heard(Link link, int peer, Tau tau, long version, long nowMs) {
+        Floor floor = new Floor(tau, version, nowMs, link);
         if (peer != self && !(others.get(peer) instanceof Floor known && known.version >= floor.version)) {
             others.put(peer, floor);
             untold.put(peer, floor);
@@ -100,7 +98,7 @@ public final class Horizon {
     private void spread(int peer, Floor floor) {
         for (Link link : links) {
             if (link.isGreeted && link != floor.by && link.peer != peer) {
-                link.say(Link.FLOOR).number(peer).tau(floor.tau).number(floor.version);
+                link.say(Section.FLOOR).number(peer).tau(floor.tau).number(floor.version);
             }
         }
     }

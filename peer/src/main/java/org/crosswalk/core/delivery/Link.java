@@ -3,7 +3,6 @@ package org.crosswalk.core.delivery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,128 +12,122 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** One neighbour: a durable FIFO each way, and the state of the connection. */
 public final class Link implements Neighbour {
-    static final int HELLO = 0,
-            PAGE = 1,
-            WANT = 2,
-            DEPOSITS = 3,
-            MESSAGE = 7,
-            ANSWER = 8,
-            REFINE = 9,
-            FLOOR = 10,
-            WORD = 11;
-    static final int HIDES = 14;
+    /** How many neighbours a peer can ever have had. A feed is a link and one of its lives. */
+    public static final int MOST = 4096;
 
-    /** A message that is kept until all that it has caused has arrived. Its body is on disk. */
-    static final class Entry {
-        Link link;
-        long seq;
-        Debt cause;
-        int weight;
-        int bytes;
-        boolean isRepair;
-        /** Its cause is still waiting to hear of it. */
-        boolean isOpen;
-
-        boolean isInWindow;
-        byte[] body;
-        /** What the neighbour says is stuck further on. If it has said nothing, the entry itself is what is stuck. */
-        byte[] notices;
-    }
+    static final long NO_CONNECTION = -1;
 
     record Incoming(long seq, int flags, byte[] body) {}
 
     /** A paced message, and the earliest tau at which its taker can say something new. */
     record Paced(long seq, Tau tau) {}
 
-    /** How many neighbours a peer can ever have had. A feed is a link and one of its lives. */
-    public static final int MOST = 4096;
-
-    /** The neighbour is retired. */
-    public boolean isClosed;
-    /** The last edition that changed a mapping between the two. They talk only if both have it. */
-    Tau edition = Tau.NONE;
-
     public final String name;
     public final int peer;
     final int index;
-    /** It has no other neighbour, so this peer seals for it. */
-    boolean isWard;
-    /** A ward without an address is no part of any wave. */
-    boolean isLaptop;
 
-    // Durable.
+    /** It has no address and no other neighbour. This peer seals for it, and no wave waits for it. */
+    public final boolean isLaptop;
+
+    /** The neighbour is retired. */
+    public final boolean isClosed;
+
+    /** The last edition that changed a mapping between the two. They talk only if both have it. */
+    final Tau edition;
+
+    // What is stored.
+
     long life;
+
     /** Names this life of the neighbour in the events that it brings. */
     public int feed;
 
     long lastSeq;
     long taken;
+
     /** Entries up to this one were for an earlier life, and are sent without their bodies. */
     long lastVoid;
+
     /** It has been sent all timelines as of this serial. */
     public long resentAt;
+
     /** Messages up to this one went into this peer's repair, and are answered when that is done. */
     long deferred;
+
     /** The message that is answered by debt 0, which has inherited what its earlier lives had caused here. */
     long sweepSeq;
+
     /** The latest state of its disk that its frames have named. */
     long heardRun;
 
     long heardSerial;
     boolean isChanged;
 
-    /** Those that are under way. What is stuck is only on disk. */
-    final Map<Long, Entry> entries = new LinkedHashMap<>();
+    // What is under way. What is stuck is only on disk.
 
-    long entryCount;
+    final Map<Long, Entry> entries = new LinkedHashMap<>();
     final Map<Long, Debt> debts = new LinkedHashMap<>();
+    long entryCount;
     int openEntries;
     int openDebts;
+
     /** It had open entries at the end of the last turn. */
     boolean isWaited;
-    /** All that is queued on it counts as stuck. */
-    boolean isBehind;
+
     /** Those that are neither taken nor stuck. */
     final Deque<Paced> paced = new ArrayDeque<>(0);
+
+    /** By how much a backlog's window is wider while work is being paced. */
+    long leeway;
+
+    // The connection.
+
+    final Presence presence;
+    final Window window = new Window();
+    final Deque<Incoming> inbox = new ArrayDeque<>();
+    long connection = NO_CONNECTION;
+    boolean isGreeted;
+    boolean owesHello;
+    public boolean isRecovering;
+
+    /** Its link thread has said so since the last turn. */
+    boolean isHeardBusy;
+
+    long toldTaken;
+    int untoldBytes;
+
+    /** Since when a heartbeat is counted. */
+    long sentMs;
+
+    /** This turn's sections, and the messages that go after them. */
+    @Nullable
+    Encoder out;
+
+    @Nullable
+    Encoder messages;
+
+    /** They make no frame of their own, and go first in the next. */
+    final List<Long> words = new ArrayList<>(0);
 
     /** When it is next told which waves this peer hides, if there is a frame anyway. */
     long hidesDueMs;
 
-    // Of the connection.
-    long connection = -1;
-    boolean isGreeted;
-    public boolean isRecovering;
-    long sent;
-    long toldTaken;
-    long progressMs;
-    long heardReceived;
-    long forgivenUntilMs;
-    boolean isHeardBusy;
-    long sentMs;
-    int windowWeight;
-    /** By how much the window is wider while work is being paced. */
-    long leeway;
-
-    int untakenBytes;
-    int untoldBytes;
-    final Deque<Entry> untaken = new ArrayDeque<>();
-    final Deque<Incoming> inbox = new ArrayDeque<>();
-    final Map<Integer, Pages.Follower> follows = new HashMap<>();
-    /** They make no frame of their own, and go first in the next. */
-    final List<Long> words = new ArrayList<>(0);
-
-    Encoder out;
-    Encoder messages;
-    boolean owesHello;
-
-    Link(String name, int peer, int index, Batch batch) {
+    Link(String name, int peer, int index, boolean isLaptop, boolean isClosed, Tau edition, Presence presence) {
         this.name = name;
         this.peer = peer;
         this.index = index;
+        this.isLaptop = isLaptop;
+        this.isClosed = isClosed;
+        this.edition = edition;
+        this.presence = presence;
         feed = 2 + index;
+    }
+
+    void load(Batch batch) {
         if (batch.get(Space.LINK.key().number(index)) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             life = in.number();
@@ -148,10 +141,6 @@ public final class Link implements Neighbour {
             heardRun = in.number();
             heardSerial = in.number();
         }
-    }
-
-    Encoder key(long seq) {
-        return Space.OUTBOX.key().number(index).fixed64(seq);
     }
 
     void save(Batch batch) {
@@ -172,9 +161,21 @@ public final class Link implements Neighbour {
     }
 
     /** Begins a section of this turn's frame. */
-    Encoder say(int section) {
-        out = out == null ? new Encoder() : out;
-        return out.octet(section);
+    Encoder say(Section section) {
+        if (out == null) {
+            out = new Encoder();
+        }
+        return out.octet(section.code());
+    }
+
+    @Override
+    public Encoder sayOfDeposits() {
+        return say(Section.DEPOSITS);
+    }
+
+    @Override
+    public int frameBytes() {
+        return (out == null ? 0 : out.size()) + (messages == null ? 0 : messages.size());
     }
 
     @Override
@@ -212,34 +213,42 @@ public final class Link implements Neighbour {
         return isRecovering;
     }
 
+    /** All that is queued on it counts as stuck. */
+    public boolean isBehind() {
+        return presence.isBehind();
+    }
+
+    /** It is connected and not silent, though it may have a backlog. */
+    public boolean isPresent() {
+        return isGreeted && !presence.isSilent();
+    }
+
+    /** When this peer or the neighbour was last busy. The time until then is no fault of the link. */
+    public long lastBusyMs() {
+        return presence.busyAtMs();
+    }
+
     @Override
     public boolean hasBacklog() {
-        return sent < lastSeq;
+        return window.sent() < lastSeq;
     }
 
-    @Override
-    public int frameBytes() {
-        return (out == null ? 0 : out.size()) + (messages == null ? 0 : messages.size());
-    }
-
-    @Override
-    public Encoder sayOfDeposits() {
-        return say(DEPOSITS);
+    long deadlineMs() {
+        return presence.deadlineMs(window.unanswered() > 0 || isWaited, window.oldestMs());
     }
 
     void notePacedTaken(long upTo) {
-        while (!paced.isEmpty() && paced.peek().seq <= upTo) {
-            paced.remove();
+        while (!paced.isEmpty() && paced.getFirst().seq <= upTo) {
+            paced.removeFirst();
         }
     }
 
-    void forgetConnection() {
+    void forgetConnection(long nowMs) {
+        presence.disconnected(nowMs);
         isGreeted = false;
-        forgivenUntilMs = 0;
         inbox.clear();
-        follows.values().forEach(Pages.Follower::leave);
-        follows.clear();
-        out = messages = null;
+        out = null;
+        messages = null;
         words.clear();
     }
 }

@@ -33,6 +33,15 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
     /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
     public static final int REWRITE = 32, PACED = 7 * REWRITE;
 
+    /** What the sender needs of an encoded message. {@code mentioned} has its latest stamp of each origin. */
+    record Envelope(Tau wave, Tau launched, Tau[] mentioned) {
+        static Envelope read(byte[] body) {
+            Decoder in = new Decoder(body);
+            in.number();
+            return new Envelope(in.tau(), in.tau(), in.taus());
+        }
+    }
+
     /** How often a peer on its way has changed what it had said before. */
     public static int rewrites(int flags) {
         return (flags & PACED) / REWRITE;
@@ -48,7 +57,7 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
     }
 
     Message lateOn(int link) {
-        return new Message(flags & 255 | link << 8, wave, launched, rests, changes);
+        return new Message((flags & 255) | (link << 8), wave, launched, rests, changes);
     }
 
     /** What the messages that it causes inherit. */
@@ -101,7 +110,7 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
             at++;
         }
         Tau[] all = at < stamps.length ? stamps : Arrays.copyOf(stamps, at + 1);
-        all[at] = all == stamps ? Tau.max(all[at], stamp) : stamp;
+        all[at] = at < stamps.length ? Tau.max(all[at], stamp) : stamp;
         return all;
     }
 

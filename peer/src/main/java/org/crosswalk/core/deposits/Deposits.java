@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.crosswalk.core.storage.Meta;
@@ -107,19 +109,27 @@ public final class Deposits {
         owed.clear();
     }
 
-    /** Reads one section. Returns whether the turn must be synced. */
-    public boolean read(Neighbour from, Decoder in) {
+    /** Decodes one section, and changes nothing. The result takes it in, and says whether the turn must be synced. */
+    public BooleanSupplier decode(Neighbour from, Decoder in) {
         Section section = Section.read(in);
-        switch (section) {
-            case DEPOSIT -> keep(from, in.tau(), in.bytes());
-            case KEPT -> confirmed(from, in.tau());
-            case PASS -> relayFor(from).pass(in.tau(), in.tau());
-            case PASSED -> own.passed(in.tau());
-            case ASK -> returns.readAsk(from);
-            case RETURN -> returns.readReturn(from, in.tau(), in.bytes());
-            case RETURNED -> returns.readReturned(from, in);
-        }
-        return section == Section.DEPOSIT || section == Section.PASS;
+        Runnable effect = switch (section) {
+            case DEPOSIT -> both(in.tau(), in.bytes(), (stamp, entry) -> keep(from, stamp, entry));
+            case KEPT -> both(from, in.tau(), this::confirmed);
+            case PASS ->
+                both(in.tau(), in.tau(), (after, upTo) -> relayFor(from).pass(after, upTo));
+            case PASSED -> both(own, in.tau(), OwnCopies::passed);
+            case ASK -> () -> returns.readAsk(from);
+            case RETURN -> both(in.tau(), in.bytes(), (stamp, entry) -> returns.readReturn(from, stamp, entry));
+            case RETURNED -> returns.decodeReturned(from, in);
+        };
+        return () -> {
+            effect.run();
+            return section == Section.DEPOSIT || section == Section.PASS;
+        };
+    }
+
+    private static <A, B> Runnable both(A first, B second, BiConsumer<A, B> effect) {
+        return () -> effect.accept(first, second);
     }
 
     private void keep(Neighbour giver, Tau stamp, byte[] encrypted) {

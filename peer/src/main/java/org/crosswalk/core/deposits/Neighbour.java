@@ -27,6 +27,6 @@ public interface Neighbour {
     /** The size of this turn's frame so far, which is 0 unless it gets one anyway. */
     int frameBytes();
 
-    /** Begins a section of this turn's frame, which the other side hands to {@link Deposits#read}. */
+    /** Begins a section of this turn's frame, which the other side hands to {@link Deposits#decode}. */
     Encoder sayOfDeposits();
 }

@@ -113,12 +113,17 @@ final class Returns {
         }
     }
 
-    void readReturned(Neighbour giver, Decoder in) {
-        Exchange exchange = exchanges[giver.index()];
+    Runnable decodeReturned(Neighbour giver, Decoder in) {
         Extent extent = Extent.values()[in.integer()];
+        boolean hasLostCopies = in.flag();
+        return () -> returned(giver, extent, hasLostCopies);
+    }
+
+    private void returned(Neighbour giver, Extent extent, boolean hasLostCopies) {
+        Exchange exchange = exchanges[giver.index()];
         exchange.received = extent.compareTo(exchange.received) > 0 ? extent : exchange.received;
         exchange.hasAsked = false;
-        if (in.flag()) {
+        if (hasLostCopies) {
             losses.note(giver.name());
         }
     }

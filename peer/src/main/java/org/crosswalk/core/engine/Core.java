@@ -12,9 +12,9 @@ import org.crosswalk.core.admission.holds.Holds;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.admission.waiting.Gate;
 import org.crosswalk.core.delivery.Debt;
+import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
-import org.crosswalk.core.delivery.Post;
 import org.crosswalk.core.edit.Editor;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.Runs;
@@ -44,7 +44,7 @@ import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the layers together, for one life of a peer. */
-final class Core implements Post.Taker {
+final class Core implements Delivery.Taker {
     private record Taken(
             Link link, Message message, @Nullable Debt debt) {}
 
@@ -57,7 +57,7 @@ final class Core implements Post.Taker {
     final Visibility visibility;
     final Steps steps;
     final Holds holds;
-    final Post post;
+    final Delivery delivery;
     final Gate gate;
     final Jobs jobs;
     final Recovery recovery;
@@ -85,8 +85,8 @@ final class Core implements Post.Taker {
         rows.hiding = visibility = new Visibility(plan, batch, rows);
         steps = new Steps(plan, batch, meta);
         holds = new Holds(plan, batch, meta, rows, visibility, steps);
-        post = new Post(plan, batch, meta, limits, identity.peerKey(), this);
-        gate = new Gate(plan, batch, rows, visibility, post.pages);
+        delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), this);
+        gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         jobs = new Jobs(this);
         recovery = new Recovery(this);
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
@@ -132,7 +132,7 @@ final class Core implements Post.Taker {
         if (!(intake instanceof Intake.Accepted accepted)) {
             return ((Intake.Refused) intake).refusal();
         }
-        Tau stamp = clock.forTransaction(post.wallMs);
+        Tau stamp = clock.forTransaction(delivery.wallMs());
         List<Change> changes;
         try {
             accepted.forEachChange(editor, editor::run);
@@ -154,7 +154,7 @@ final class Core implements Post.Taker {
         gate.file(arrival, false);
         holds.showOwn(arrival.main());
         log(stamp, changes, accepted.memo());
-        jobs.fire(firing, post.outboxes.newRoot(stamp), 0, stamp, changes.size());
+        jobs.fire(firing, delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
         return new Outcome.Committed(plan.name(stamp), stamp.sortable(), accepted.generated());
     }
 
@@ -168,7 +168,7 @@ final class Core implements Post.Taker {
         gate.file(arrival, false);
         holds.show(List.of(arrival.main()));
         log(stamp, changes, null);
-        jobs.fire(firing, post.outboxes.newRoot(stamp), 0, stamp, changes.size());
+        jobs.fire(firing, delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
@@ -182,12 +182,12 @@ final class Core implements Post.Taker {
             batch.put(Space.REQUEST.key().text(memo.id()), record);
             entry.text(memo.id()).bytes(record);
         }
-        post.deposits.log().append(stamp, entry.toBytes());
+        delivery.deposits.log().append(stamp, entry.toBytes());
     }
 
     @Override
     public void take(Link link, Message message, @Nullable Debt debt) {
-        post.outboxes.begin(debt);
+        delivery.outboxes.begin(debt);
         for (Change change : message.changes()) {
             change.at(change.landing(plan), link.feed, change.edit);
             meta.clock = Math.max(meta.clock, change.tau.clock());
@@ -249,7 +249,7 @@ final class Core implements Post.Taker {
         if (each.message.is(Message.SWEEP)) {
             jobs.sweep(each.link, each.debt, each.message.wave());
         }
-        post.outboxes.finish(each.debt);
+        delivery.outboxes.finish(each.debt);
     }
 
     /** Stores changes behind the curtain, and sends on what follows from them. */
@@ -262,7 +262,7 @@ final class Core implements Post.Taker {
             List<Change> changes, Collection<Tau> rests, Tau itsWave, int itsFlags, @Nullable Debt itsDebt) {
         Tau wave = meta.isRecovering ? meta.repair : itsWave;
         int flags = meta.isRecovering ? Message.REPAIR | (itsFlags & Message.PACED) : itsFlags;
-        Debt debt = meta.isRecovering ? post.outboxes.root(wave) : itsDebt;
+        Debt debt = meta.isRecovering ? delivery.outboxes.root(wave) : itsDebt;
         Arrival arrival = new Arrival(
                 gate,
                 replay,

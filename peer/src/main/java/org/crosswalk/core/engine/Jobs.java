@@ -63,13 +63,13 @@ final class Jobs {
 
     Jobs(Core core) {
         this.core = core;
-        outboxes = core.post.outboxes;
+        outboxes = core.delivery.outboxes;
         core.batch.forEach(Space.JOB.key().octet(0), (key, value) -> {
             Decoder in = new Decoder(value);
             Job job = add(new Decoder(key, 2).fixed64(), outboxes.readCause(in), in.integer(), in.tau());
             outboxes.begin(job.cause);
             if (in.flag()) {
-                job.swept = core.post.byPeer[in.integer()];
+                job.swept = core.delivery.link(in.integer());
             } else {
                 job.setFiring(Firing.read(core.replay, in, new Decoder(core.batch.get(key(job, 1)))));
             }
@@ -161,7 +161,7 @@ final class Jobs {
 
     /** What a recursion has put off waits until this peer has lost no support of the wave for a while. */
     private void awaitLull(Firing firing, @Nullable Debt cause, int flags, Tau wave) {
-        long releaseMs = core.post.nowMs + lulls.lullMs(wave, firing.isPutOff);
+        long releaseMs = core.delivery.nowMs() + lulls.lullMs(wave, firing.isPutOff);
         if (firing.putOff != null) {
             outboxes.begin(cause);
             putOff(firing.putOff, cause, flags, wave).releaseMs = releaseMs;
@@ -183,7 +183,7 @@ final class Jobs {
     }
 
     private Tau horizon() {
-        return Tau.min(floor(), core.post.horizon.elsewhere(core.post.nowMs));
+        return Tau.min(floor(), core.delivery.horizon.elsewhere(core.delivery.nowMs()));
     }
 
     private void awaitHorizon(Tau tau, Firing rest, @Nullable Debt cause, int flags, Tau wave) {
@@ -217,7 +217,7 @@ final class Jobs {
                 : itsFlags;
         // One message a slice: a retraction that travels apart from its replacement chases it round cycles.
         for (Map.Entry<Integer, List<Change>> each : firing.output.entrySet()) {
-            Link link = core.post.byPeer[each.getKey()];
+            Link link = core.delivery.link(each.getKey());
             if (firing.resendTo < 0) {
                 leaveToTheirJobs(link, flags, wave, each.getValue());
             }
@@ -231,10 +231,10 @@ final class Jobs {
         firing.spared.forEach((peer, changes) -> {
             changes.removeIf(change -> change.tau.isBefore(wave)
                     && jobs.stream().anyMatch(job -> job.firing != null && job.wave.equals(change.tau.txn())));
-            keepRewrites(core.post.byPeer[peer], firing, flags, wave, changes);
+            keepRewrites(core.delivery.link(peer), firing, flags, wave, changes);
         });
-        if (isDone && firing.resendTo >= 0 && isWanted(firing, core.post.byPeer[firing.resendTo])) {
-            core.recovery.hasResent(core.post.byPeer[firing.resendTo]);
+        if (isDone && firing.resendTo >= 0 && isWanted(firing, core.delivery.link(firing.resendTo))) {
+            core.recovery.hasResent(core.delivery.link(firing.resendTo));
         }
         firing.output.clear();
         return isDone;
@@ -243,7 +243,7 @@ final class Jobs {
     void keepRewrites(Link link, Firing firing, int flags, Tau wave, List<Change> changes) {
         List<Change> rewrites = Rewrites.among(changes, core.plan.self, wave);
         if (!rewrites.isEmpty()) {
-            core.post.rewrites.keep(
+            core.delivery.rewrites.keep(
                     link,
                     core.replay.nextSerial(),
                     new Message(
@@ -343,9 +343,9 @@ final class Jobs {
             boolean hasRoom = job.cause == null
                     || (job.flags & Message.REPAIR) != 0
                     || job.cause.openWeight() <= core.limits.unsealedRows() / 2;
-            if (job.releaseMs <= core.post.nowMs
+            if (job.releaseMs <= core.delivery.nowMs()
                     && (job.pacedAt.equals(Horizon.NONE)
-                            ? hasRoom || core.post.horizon.hasMoved
+                            ? hasRoom || core.delivery.horizon.hasMoved
                             : job.pacedAt.isAtMost(horizon))) {
                 return job;
             }
@@ -360,7 +360,7 @@ final class Jobs {
     long wakeAtMs() {
         long wakeAtMs = Long.MAX_VALUE;
         for (Job job : jobs) {
-            wakeAtMs = job.releaseMs > core.post.nowMs ? Math.min(wakeAtMs, job.releaseMs) : wakeAtMs;
+            wakeAtMs = job.releaseMs > core.delivery.nowMs() ? Math.min(wakeAtMs, job.releaseMs) : wakeAtMs;
         }
         return wakeAtMs;
     }

@@ -74,7 +74,7 @@ final class OpenWaves {
     }
 
     private boolean isOpen(Tau wave) {
-        return core.gate.isOpen(wave) || !core.post.pages.isSealed(wave) || core.post.pages.isStuck(wave);
+        return core.gate.isOpen(wave) || !core.delivery.pages.isSealed(wave) || core.delivery.pages.isStuck(wave);
     }
 
     /** There must be no jobs. */
@@ -83,9 +83,9 @@ final class OpenWaves {
         runAgain(rewritten);
         unsent.forEach((peer, counts) -> {
             if (!counts.isEmpty()) {
-                core.post.outboxes.send(
-                        core.post.byPeer[peer],
-                        core.post.outboxes.root(core.meta.repair),
+                core.delivery.outboxes.send(
+                        core.delivery.link(peer),
+                        core.delivery.outboxes.root(core.meta.repair),
                         Message.REPAIR,
                         core.meta.repair,
                         Set.of(),
@@ -141,7 +141,7 @@ final class OpenWaves {
     private void speak(Firing firing, Tau wave) {
         firing.run(Integer.MAX_VALUE, Horizon.NONE);
         firing.output.forEach((peer, output) -> {
-            core.jobs.keepRewrites(core.post.byPeer[peer], firing, 0, wave, output);
+            core.jobs.keepRewrites(core.delivery.link(peer), firing, 0, wave, output);
             Map<Change, Integer> counts = unsent.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
             output.forEach(change ->
                     counts.merge(change, change.count, (some, more) -> some + more == 0 ? null : some + more));

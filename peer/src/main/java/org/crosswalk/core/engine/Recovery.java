@@ -54,7 +54,7 @@ final class Recovery {
         meta = core.meta;
         requests = new RepeatedRequests(core.plan, core.batch);
         openWaves = new OpenWaves(core);
-        core.post.links.stream().filter(link -> link.isClosed).forEach(link -> depths.put(link, WHOLE));
+        core.delivery.links.stream().filter(link -> link.isClosed).forEach(link -> depths.put(link, WHOLE));
     }
 
     /** A recovery that is cut short begins anew. */
@@ -82,7 +82,7 @@ final class Recovery {
     }
 
     Status.Rows repeatedRequests() {
-        return requests.status(core.post.wallMs);
+        return requests.status(core.delivery.wallMs());
     }
 
     boolean takesMessages() {
@@ -93,16 +93,17 @@ final class Recovery {
     boolean isGathering() {
         return meta.isRecovering
                 && !(hasItsLog
-                        && core.post.links.stream().allMatch(link -> depths.containsKey(link) || link.isRecovering));
+                        && core.delivery.links.stream()
+                                .allMatch(link -> depths.containsKey(link) || link.isRecovering));
     }
 
     List<String> waitingFor() {
         return !meta.isRecovering
                 ? List.of()
-                : core.post.links.stream()
+                : core.delivery.links.stream()
                         .filter(link -> !(hasItsLog
                                 ? depths.getOrDefault(link, 0) == WHOLE
-                                : core.post.deposits.hasLogFrom(link)))
+                                : core.delivery.deposits.hasLogFrom(link)))
                         .map(link -> link.name)
                         .toList();
     }
@@ -116,9 +117,9 @@ final class Recovery {
     }
 
     void hasResent(Link link) {
-        core.post.rewrites.forEach(
+        core.delivery.rewrites.forEach(
                 link,
-                kept -> core.post.outboxes.send(
+                kept -> core.delivery.outboxes.send(
                         link,
                         null,
                         kept.flags() | Message.REPAIR | Message.CREDIT,
@@ -136,7 +137,7 @@ final class Recovery {
     /** Neighbours that recover together count rounds, until a row can have gone through each of them twice. */
     private void tellDepth() {
         int depth = 1
-                + core.post.links.stream()
+                + core.delivery.links.stream()
                         .mapToInt(link -> depths.getOrDefault(link, link.isRecovering ? 0 : -1))
                         .min()
                         .orElseThrow();
@@ -168,7 +169,7 @@ final class Recovery {
                 : Stream.concat(Stream.of(core.plan.self), fellows.stream().filter(toldFellows.get(link)::add))
                         .map(peer -> new Tau(0, peer, depth))
                         .toList();
-        core.post.outboxes.send(link, null, Message.REPAIR | Message.SUPPLIED, Tau.NONE, rests, List.of());
+        core.delivery.outboxes.send(link, null, Message.REPAIR | Message.SUPPLIED, Tau.NONE, rests, List.of());
     }
 
     /** Returns whether it has done something. */
@@ -184,8 +185,9 @@ final class Recovery {
                     Space.LOG.key(),
                     (key, _) -> meta.clock =
                             Math.max(meta.clock, Decoder.ofKey(key).tau().clock()));
-            core.post.outboxes.begin(core.post.outboxes.root(meta.repair = core.clock.forRepair(core.post.wallMs)));
-            core.post.deposits.log().noteRepair(meta.repair);
+            core.delivery.outboxes.begin(
+                    core.delivery.outboxes.root(meta.repair = core.clock.forRepair(core.delivery.wallMs())));
+            core.delivery.deposits.log().noteRepair(meta.repair);
         } else if (!hasItsLog) {
             replaySome();
         } else if (core.jobs.isEmpty()) {
@@ -215,7 +217,7 @@ final class Recovery {
                 Arrays.stream(change.key).forEach(value -> core.idBlocks.noteEntered(value, core.batch));
             }
             if (in.hasMore()) {
-                requests.restore(in.text(), in.bytes(), core.post.wallMs);
+                requests.restore(in.text(), in.bytes(), core.delivery.wallMs());
             }
         }
         changes.forEach(openWaves::note);
@@ -223,16 +225,16 @@ final class Recovery {
     }
 
     private void finish() {
-        Debt root = core.post.outboxes.root(meta.repair);
+        Debt root = core.delivery.outboxes.root(meta.repair);
         core.gate.coverEarlyParts(core.replay::nextSerial);
         core.rows.forgetViews();
         core.holds.showAndCheckAll(core.gate.decide());
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;
         meta.series += 2;
-        core.post.outboxes.finish(root);
-        core.post.links.forEach(link ->
-                core.post.outboxes.send(link, root, Message.REPAIR | Message.SWEEP, meta.repair, Set.of(), List.of()));
-        core.post.recovered();
+        core.delivery.outboxes.finish(root);
+        core.delivery.links.forEach(link -> core.delivery.outboxes.send(
+                link, root, Message.REPAIR | Message.SWEEP, meta.repair, Set.of(), List.of()));
+        core.delivery.recovered();
     }
 }

@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class ThirdEngine implements Engine {
     private record Submission(long request, @Nullable String id, List<Edit> edits) {}
 
-    /** A frame, or without one a new connection; -1 is none. */
-    private record Input(String neighbour, long connection, byte @Nullable [] frame) {}
-
     private static final int EDITS_PER_TURN = 1_000;
     private static final int CHANGES_PER_TURN = 3_000;
 
@@ -55,7 +52,7 @@ public final class ThirdEngine implements Engine {
     private final Limits limits;
     private final SplittableRandom nonces;
     private final Deque<Submission> submissions = new ArrayDeque<>();
-    private final Deque<Input> inputs = new ArrayDeque<>();
+    private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final Map<String, Long> connections = new TreeMap<>();
     private Core core;
     private boolean needsLife;
@@ -102,30 +99,39 @@ public final class ThirdEngine implements Engine {
     @Override
     public void connected(String neighbour, long connection) {
         connections.put(neighbour, connection);
-        inputs.add(new Input(neighbour, connection, null));
+        inputs.add(() -> core.delivery.connected(neighbour, connection));
     }
 
     @Override
     public void disconnected(String neighbour, long connection) {
         if (connections.remove(neighbour, connection)) {
-            inputs.add(new Input(neighbour, -1, null));
+            inputs.add(() -> core.delivery.connected(neighbour, -1));
         }
     }
 
     @Override
     public boolean receive(String neighbour, long connection, byte[] frame) {
-        return !Long.valueOf(connection).equals(connections.get(neighbour))
-                || inputs.add(new Input(neighbour, connection, frame));
+        if (!Long.valueOf(connection).equals(connections.get(neighbour))) {
+            return true;
+        }
+        Runnable input = core.delivery.decode(neighbour, frame);
+        if (input == null) {
+            // The frames that follow it must not be taken either.
+            disconnected(neighbour, connection);
+            return false;
+        }
+        inputs.add(input);
+        return true;
     }
 
     @Override
     public void heardBusy(String neighbour, long connection) {
-        core.post.heardBusy(neighbour, connection);
+        core.delivery.heardBusy(neighbour, connection);
     }
 
     @Override
     public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
-        core.post.deposits.noteKeys(revocations, keyOf);
+        core.delivery.deposits.noteKeys(revocations, keyOf);
     }
 
     @Override
@@ -139,27 +145,23 @@ public final class ThirdEngine implements Engine {
         startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
-        for (Input input; (input = inputs.poll()) != null; ) {
-            if (input.frame == null) {
-                core.post.connected(input.neighbour, input.connection);
-            } else {
-                core.post.read(input.neighbour, input.frame);
-            }
-            if (core.post.isOldCopy || (core.isRestored && core.post.hasMetNeighbour)) {
+        while (!inputs.isEmpty()) {
+            inputs.remove().run();
+            if (core.delivery.isOldCopy() || (core.isRestored && core.delivery.hasMetNeighbour())) {
                 long clock = core.meta.clock;
                 open(true);
                 core.meta.clock = clock;
                 mustSync |= begin(timeMs, wallMs);
                 inputs.clear();
-                connections.forEach(core.post::connected);
+                connections.forEach(core.delivery::connected);
             }
         }
         core.meta.isOffline = isOffline;
-        isBusy = core.recovery.takesMessages() && core.post.take(CHANGES_PER_TURN);
+        isBusy = core.recovery.takesMessages() && core.delivery.take(CHANGES_PER_TURN);
         core.applyTaken();
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
-        core.post.settle();
+        core.delivery.settle();
         core.show();
         List<Ready.Answer> answers = new ArrayList<>();
         for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN; ) {
@@ -172,18 +174,18 @@ public final class ThirdEngine implements Engine {
                             : core.commit(next.id, next.edits)));
         }
         if (!answers.isEmpty()) {
-            core.post.settle();
+            core.delivery.settle();
             core.show();
         }
         List<Ready.Frame> frames = new ArrayList<>();
         core.meta.serial = core.replay.serial;
-        long floorsDueMs = core.post.horizon.tell(core.jobs.floor(), timeMs, wallMs);
-        mustSync |= core.post.flush(frames);
+        long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
+        mustSync |= core.delivery.flush(frames);
         core.save();
         List<Step> steps = core.steps.takeFresh();
         isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
         long wakeAtMs = Math.min(
-                Math.min(core.post.wakeAtMs, Math.min(floorsDueMs, core.jobs.wakeAtMs())),
+                Math.min(core.delivery.wakeAtMs(), Math.min(floorsDueMs, core.jobs.wakeAtMs())),
                 core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs());
         return new Ready(
                 mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
@@ -194,8 +196,7 @@ public final class ThirdEngine implements Engine {
     }
 
     private boolean begin(long timeMs, long wallMs) {
-        core.post.nowMs = timeMs;
-        core.post.wallMs = wallMs;
+        core.delivery.begin(timeMs, wallMs);
         core.gate.beginTurn(timeMs, core.meta.isRecovering);
         if (!needsLife) {
             return false;
@@ -208,14 +209,16 @@ public final class ThirdEngine implements Engine {
     /** A connected origin's commits wait for their window. */
     private boolean mayCommit() {
         return !submissions.isEmpty()
-                && (core.meta.isRecovering || core.post.outboxes.ownWeight() <= 2 * limits.unsealedRows());
+                && (core.meta.isRecovering || core.delivery.outboxes.ownWeight() <= 2 * limits.unsealedRows());
     }
 
     @Override
     public void close() {}
 
     @Override
-    public void took(long ms) {}
+    public void took(long ms) {
+        core.delivery.took(ms);
+    }
 
     /** For the serial check, between turns. */
     public void enter(Tau stamp, byte[] logged) {
@@ -252,7 +255,7 @@ public final class ThirdEngine implements Engine {
                 && submissions.isEmpty()
                 && inputs.isEmpty()
                 && (core.jobs.isEmpty() || core.recovery.isGathering())
-                && core.post.isIdle()
+                && core.delivery.isIdle()
                 && (core.meta.isRecovering || core.gate.isIdle());
         return new Status(
                 identity.name(),
@@ -268,11 +271,11 @@ public final class ThirdEngine implements Engine {
                 core.recovery.repeatedRequests(),
                 new Explainer(core).orphans(),
                 core.replay.stopped(),
-                core.post.deposits.onOneDisk(),
-                core.post.deposits.lostWith(),
+                core.delivery.deposits.onOneDisk(),
+                core.delivery.deposits.lostWith(),
                 isIdle,
-                core.post.activity() + core.replay.serial + core.meta.lastStep,
-                core.post.status());
+                core.delivery.activity() + core.replay.serial + core.meta.lastStep,
+                core.delivery.status());
     }
 
     @Override

@@ -53,16 +53,16 @@ final class Uptake {
         if (concern.rereads()) {
             core.holds.showAndCheckAll(List.of());
         }
-        List<Link> closed = core.post.links.stream()
+        List<Link> closed = core.delivery.links.stream()
                 .filter(link -> link.isClosed && old.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
                 .toList();
         if (taken.equals(plan.since) || concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed()) {
             return;
         }
-        Tau wave = core.clock.forTransaction(core.post.wallMs);
-        Debt root = core.post.outboxes.newRoot(wave);
+        Tau wave = core.clock.forTransaction(core.delivery.wallMs());
+        Debt root = core.delivery.outboxes.newRoot(wave);
         for (Link link : closed) {
-            core.post.close(link);
+            core.delivery.close(link);
             if (plan.atlas.numbers.fate(link.peer) == Fate.DROPPED) {
                 core.jobs.sweep(link, root, wave);
             }
@@ -80,8 +80,8 @@ final class Uptake {
         Firing firing = core.replay.step(speakers, plan.editionAfter(taken), arrival);
         core.gate.file(arrival, true);
         core.jobs.fire(firing, root, 0, wave, 0);
-        core.post.outboxes.announce(root);
-        core.post.saveLinks();
+        core.delivery.outboxes.announce(root);
+        core.delivery.saveLinks();
     }
 
     /** Nobody will send a retired neighbour's events again, so they go into this peer's log. An old copy must not add its own. */

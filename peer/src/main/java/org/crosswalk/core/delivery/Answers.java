@@ -1,0 +1,254 @@
+package org.crosswalk.core.delivery;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers debts. The answer is a function of the entries that name the debt: none yet while one is open, else the notices of those that are
+ * left, else "done". It is given again whenever it changes, so an answer may come any number of times. A root's answer goes to its page.
+ */
+final class Answers {
+    private static final long ORIGIN_PATIENCE_MS = 2_000;
+
+    /** Answers that are due close together are spread in one turn. */
+    private static final long LATE_ANSWERS_GATHER_MS = 100;
+
+    private static final long LONG_ANSWERS_EVERY_MS = 250;
+    private static final int LONG_ANSWER_BYTES = 200;
+    private static final int NOTICE_BYTES = 20;
+
+    /** The answer to a message that has been stuck. If the origin does not pass it on in time it may be away, so this peer does. */
+    private record LateAnswer(long dueMs, Tau wave, long token, byte[] notices) {}
+
+    private final int self;
+    private final boolean isLaptop;
+    private final Meta meta;
+    private final List<Link> links;
+    private final Pages pages;
+    private final Trees trees;
+    private final Sealer sealer;
+    private final Riders riders;
+    private final SequencedSet<Debt> due = new LinkedHashSet<>();
+
+    /** Debts with news of what was stuck. An answer repeats all its notices, so long ones are given again only now and then. */
+    private final Set<Debt> refined = new LinkedHashSet<>();
+
+    private final Deque<LateAnswer> lateAnswers = new ArrayDeque<>();
+    private long longAnswersDueMs;
+
+    Answers(
+            int self,
+            boolean isLaptop,
+            Batch batch,
+            Meta meta,
+            List<Link> links,
+            Pages pages,
+            Trees trees,
+            Sealer sealer) {
+        this.self = self;
+        this.isLaptop = isLaptop;
+        this.meta = meta;
+        this.links = links;
+        this.pages = pages;
+        this.trees = trees;
+        this.sealer = sealer;
+        riders = new Riders(batch, pages);
+        pages.onStuckOrFree = insert -> riders.changed(insert, wave -> due.add(trees.root(wave)));
+    }
+
+    /** It may have nothing open any more. */
+    void review(Debt debt) {
+        due.add(debt);
+    }
+
+    /** One of its entries that were stuck has been answered. */
+    void refine(Debt debt) {
+        refined.add(debt);
+    }
+
+    boolean isIdle() {
+        return lateAnswers.isEmpty() && refined.isEmpty();
+    }
+
+    /** For a message from a root: notes the changes whose rows' inserts are stuck, or may come to be. */
+    void addRiders(Entry entry, Tau wave, List<Change> changes) {
+        Map<Tau, List<Change>> byInsert = new TreeMap<>();
+        for (Change change : changes) {
+            Tau insert = change.body.root();
+            if (change.kind == State.CHANGE
+                    && !insert.equals(wave)
+                    && insert.clock() > 1
+                    && (pages.isStuck(insert) || (!pages.isSealed(insert) && sealer.hasRootsOf(insert.origin())))) {
+                byInsert.computeIfAbsent(insert, _ -> new ArrayList<>()).add(change);
+            }
+        }
+        byInsert.forEach((insert, edits) -> {
+            Encoder out = new Encoder();
+            Message message = new Message(0, wave, Tau.NONE, List.of(), edits);
+            Notice.write(pages.listener, self, entry.link.peer, Notice.RIDER, insert, message, out);
+            riders.add(wave, insert, token(entry), out);
+        });
+    }
+
+    /** The notices of an entry that has gone into its addressee's repair. */
+    byte[] putOff(Entry entry) {
+        return describe(entry, Notice.PUT_OFF, new Encoder()).toBytes();
+    }
+
+    private long token(Entry entry) {
+        return Notice.token(self, entry.link.peer, meta.life, entry.seq);
+    }
+
+    private Encoder describe(Entry entry, long token, Encoder out) {
+        Notice.write(pages.listener, self, entry.link.peer, token, Tau.NONE, Message.decode(trees.body(entry)), out);
+        return out;
+    }
+
+    private byte[] notices(Debt debt) {
+        if (debt.entries.isEmpty()) {
+            return Batch.NOTHING;
+        }
+        Encoder out = new Encoder();
+        for (Entry entry : debt.entries) {
+            if (entry.notices != null) {
+                out.raw(entry.notices);
+            } else {
+                describe(entry, token(entry), out);
+            }
+        }
+        return out.toBytes();
+    }
+
+    /** Gives those that are due. Returns whether one of them must be on disk before it is told. */
+    boolean give(long nowMs) {
+        if (!refined.isEmpty()) {
+            admitRefined(nowMs);
+        }
+        boolean mustSync = false;
+        while (!due.isEmpty()) {
+            Debt debt = due.removeFirst();
+            // A rider may have brought it here. Once it is put away, this object no longer stands for it.
+            refined.remove(debt);
+            if (debt.open == 0 && debt.from == null) {
+                mustSync |= publish(debt);
+            } else if (debt.open == 0 && debt.from != null && debt.feed == debt.from.feed) {
+                answer(debt, debt.from, nowMs);
+            }
+        }
+        riders.dropSettled();
+        return mustSync;
+    }
+
+    /** Returns when to look again. */
+    long spreadLate(long nowMs) {
+        while (!lateAnswers.isEmpty() && lateAnswers.getFirst().dueMs <= nowMs) {
+            LateAnswer answer = lateAnswers.removeFirst();
+            pages.refine(answer.wave, answer.token, answer.notices);
+        }
+        return Math.min(
+                refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs,
+                lateAnswers.isEmpty() ? Long.MAX_VALUE : lateAnswers.getFirst().dueMs + LATE_ANSWERS_GATHER_MS);
+    }
+
+    private void admitRefined(long nowMs) {
+        boolean isTime = nowMs >= longAnswersDueMs;
+        for (Debt debt : refined) {
+            boolean isLong = estimatedBytes(debt) > LONG_ANSWER_BYTES;
+            if (isTime || !isLong) {
+                due.add(debt);
+            }
+            if (isTime && isLong) {
+                longAnswersDueMs = nowMs + LONG_ANSWERS_EVERY_MS;
+            }
+        }
+        refined.removeIf(due::contains);
+    }
+
+    private static long estimatedBytes(Debt debt) {
+        return debt.entries.stream()
+                .mapToLong(entry -> entry.notices == null ? (long) NOTICE_BYTES * entry.weight : entry.notices.length)
+                .sum();
+    }
+
+    private void answer(Debt debt, Link from, long nowMs) {
+        byte[] notices = notices(debt);
+        say(from, debt.seq == 0 ? from.sweepSeq : debt.seq, debt.entries.isEmpty() ? null : notices);
+        if (debt.lateWave.isSome()) {
+            long token = Notice.token(from.peer, self, from.life, debt.seq);
+            lateAnswers.add(new LateAnswer(nowMs + ORIGIN_PATIENCE_MS, debt.lateWave, token, notices));
+        }
+        // A hello that is on its way may have listed it.
+        if (from.isGreeted || from.connection == Link.NO_CONNECTION || !debt.entries.isEmpty()) {
+            trees.putAway(debt);
+        }
+    }
+
+    /** Null says that the message is done. */
+    private static void say(Link link, long seq, byte @Nullable [] notices) {
+        if (link.isGreeted) {
+            Encoder out = link.say(Section.ANSWER).number(seq).flag(notices != null);
+            if (notices != null) {
+                out.bytes(notices);
+            }
+        }
+    }
+
+    /** Returns whether it has changed what must be on disk. */
+    private boolean publish(Debt root) {
+        byte[] notices = isLaptop && !root.wave.equals(meta.repair) ? Batch.NOTHING : notices(root);
+        boolean isNews = !isLaptop && pages.publish(root.wave, forPage(root.wave, notices), meta.clock);
+        sealer.answered(root.wave);
+        for (int i = 0; i < links.size() && !root.laptopSeqs.isEmpty(); i++) {
+            Link laptop = links.get(i);
+            if (laptop.peer == root.wave.origin()) {
+                root.laptopSeqs.forEach(seq -> say(laptop, seq, null));
+                root.laptopSeqs.clear();
+            }
+        }
+        trees.putAway(root);
+        if (root.wave.equals(meta.repair) && Notice.isAllPutOff(notices)) {
+            endRepair();
+            return true;
+        }
+        return isNews;
+    }
+
+    private byte[] forPage(Tau wave, byte[] ofEntries) {
+        byte[] notices = riders.addTo(ofEntries, wave);
+        if (!wave.isRepair() || notices.length == 0) {
+            return notices;
+        }
+        return Notice.after(
+                pages.isStuck(wave) ? Notice.markOf(pages.notices(wave)) : pages.mark(wave.origin()), notices);
+    }
+
+    /** The repair has done what the waves of earlier lives had left stuck. */
+    private void endRepair() {
+        meta.repair = Tau.NONE;
+        if (!isLaptop) {
+            List<Tau> stuck = new ArrayList<>();
+            pages.forEachOpen(stuck::add);
+            stuck.stream()
+                    .filter(wave -> sealer.hasRootsOf(wave.origin()) && !trees.hasRoot(wave))
+                    .forEach(wave -> pages.publish(wave, Batch.NOTHING, meta.clock));
+        }
+        for (Link link : links) {
+            link.deferred = 0;
+            link.isChanged = link.owesHello = true;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package org.crosswalk.core.delivery;
+
+import org.jspecify.annotations.Nullable;
+
+/** A message in an outbox. It is kept until all that it has caused has arrived. */
+final class Entry {
+    final Link link;
+    final long seq;
+
+    /** Its changes, and one for itself. */
+    final int weight;
+
+    final boolean isRepair;
+    final long queuedMs;
+
+    @Nullable
+    Debt cause;
+
+    /** Its cause is still waiting to hear of it. */
+    boolean isOpen;
+
+    /** It has been sent on this connection, and not answered. */
+    boolean isInWindow;
+
+    /** Until it is sent, to spare a read of the disk. */
+    byte @Nullable [] body;
+
+    /** What the neighbour says is stuck further on. If it has said nothing, the entry itself is what is stuck. */
+    byte @Nullable [] notices;
+
+    Entry(Link link, long seq, @Nullable Debt cause, int weight, boolean isRepair, long queuedMs) {
+        this.link = link;
+        this.seq = seq;
+        this.cause = cause;
+        this.weight = weight;
+        this.isRepair = isRepair;
+        this.queuedMs = queuedMs;
+    }
+}

@@ -1,0 +1,233 @@
+package org.crosswalk.core.delivery;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * Tells the neighbours of pages. A connection follows an origin once one of its stamps has been mentioned on it. It is told when that stamp
+ * is sealed, and from then on of all notices.
+ *
+ * <p>A peer that has had nothing of an origin should list what is stuck on its way too. So all other neighbours are told as <i>guests</i>,
+ * but only while this peer knows of few notices in all. However large an outage is, that is the most that it costs a peer which it does not
+ * concern.
+ */
+final class Followers {
+    static final int FEW_BYTES = 16 << 10;
+
+    private static final int MOST_BYTES = 256 << 10;
+
+    /** Notices that no seal takes along are gathered for so long, since each goes to all followers. */
+    private static final long NOTICES_EVERY_MS = 300;
+
+    /** What one connection is known to have of one page, and what it waits for. */
+    private static final class Follower {
+        final Link link;
+        final PriorityQueue<Tau> wants = new PriorityQueue<>(2);
+        Tau mark = Tau.NONE;
+        long version;
+        /** It has asked to hear of every move of the mark up to here. */
+        Tau asked = Tau.NONE;
+        /** How far a laptop with a backlog may be told. */
+        Tau allowed = Tau.NONE;
+
+        boolean isGuest = true;
+
+        Follower(Link link) {
+            this.link = link;
+        }
+
+        boolean isDue(Tau sealed) {
+            while (!wants.isEmpty() && wants.peek().isAtMost(mark)) {
+                wants.remove();
+            }
+            return (!wants.isEmpty() && wants.peek().isAtMost(sealed))
+                    || (mark.isBefore(asked) && mark.isBefore(sealed));
+        }
+
+        /** A laptop is told only what it has been sent all of, since nothing for it is ever stuck. */
+        boolean isPutOff() {
+            return link.isLaptop && link.hasBacklog() && !link.isRecovering;
+        }
+    }
+
+    private final List<Link> links;
+    private final Map<Page, List<Follower>> byPage = new HashMap<>();
+    private final Set<Page> toTell = new LinkedHashSet<>();
+    private long noticeBytes;
+    private long nextNoticesMs;
+    private boolean isIdle = true;
+
+    Followers(List<Link> links) {
+        this.links = links;
+    }
+
+    private List<Follower> of(Page page) {
+        return byPage.computeIfAbsent(page, _ -> new ArrayList<>(2));
+    }
+
+    private Follower guest(Link link, Page page) {
+        List<Follower> followers = of(page);
+        for (int i = 0; i < followers.size(); i++) {
+            if (followers.get(i).link == link) {
+                return followers.get(i);
+            }
+        }
+        followers.add(new Follower(link));
+        toTell.add(page);
+        return followers.getLast();
+    }
+
+    private Follower follower(Link link, Page page) {
+        Follower follower = guest(link, page);
+        if (follower.isGuest) {
+            follower.isGuest = false;
+            toTell.add(page);
+        }
+        return follower;
+    }
+
+    /** Returns the mark that the neighbour is known to have. */
+    Tau follow(Link link, Page page) {
+        return follower(link, page).mark;
+    }
+
+    void mention(Link link, Page page, Tau stamp) {
+        Follower follower = follower(link, page);
+        if (stamp.isAfter(follower.mark)) {
+            follower.wants.add(stamp);
+            toTell.add(page);
+        }
+    }
+
+    void asked(Link link, Page page, Tau upTo) {
+        Follower follower = follower(link, page);
+        follower.asked = Tau.max(follower.asked, upTo);
+        toTell.add(page);
+    }
+
+    void allow(Link laptop, Page page, Tau upTo) {
+        Follower follower = follower(laptop, page);
+        follower.allowed = Tau.max(follower.allowed, upTo);
+    }
+
+    /** The neighbour has this much of the page, and need not be told it. */
+    void has(Link link, Page page, Tau mark, long version) {
+        for (Follower follower : of(page)) {
+            if (follower.link == link) {
+                follower.mark = Tau.max(follower.mark, mark);
+                follower.version = Math.max(follower.version, version);
+            }
+        }
+    }
+
+    void forget(Link link) {
+        byPage.values().forEach(followers -> followers.removeIf(follower -> follower.link == link));
+    }
+
+    void changed(Page page) {
+        toTell.add(page);
+    }
+
+    void grown(long bytes) {
+        noticeBytes += bytes;
+    }
+
+    void inviteGuests(Page page) {
+        for (Link link : noticeBytes <= FEW_BYTES ? links : List.<Link>of()) {
+            if (link.isGreeted && !link.isLaptop) {
+                guest(link, page);
+            }
+        }
+    }
+
+    /** Those that hear of its notices now. */
+    List<Link> audience(Page page) {
+        return of(page).stream()
+                .filter(follower -> !follower.isPutOff() && mayHear(follower, page))
+                .map(follower -> follower.link)
+                .toList();
+    }
+
+    /** A guest also hears that nothing is stuck any more, which the floor says in a few bytes. */
+    private boolean mayHear(Follower follower, Page page) {
+        return !follower.isGuest || noticeBytes <= FEW_BYTES || !page.hasStuck();
+    }
+
+    boolean isIdle() {
+        return isIdle;
+    }
+
+    /** Returns when to look again. */
+    long tell(long nowMs) {
+        long wakeAtMs = Long.MAX_VALUE;
+        boolean tellsNotices = nowMs >= nextNoticesMs;
+        for (Iterator<Page> pages = toTell.iterator(); pages.hasNext(); ) {
+            Page page = pages.next();
+            boolean isTold = true;
+            for (Follower follower : of(page)) {
+                long againAtMs = tell(page, follower, nowMs, tellsNotices);
+                isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff();
+                wakeAtMs = Math.min(wakeAtMs, againAtMs);
+            }
+            if (isTold) {
+                pages.remove();
+            }
+        }
+        isIdle = wakeAtMs == Long.MAX_VALUE;
+        return wakeAtMs;
+    }
+
+    private long tell(Page page, Follower follower, long nowMs, boolean tellsNotices) {
+        if (follower.isPutOff()) {
+            if (follower.isDue(follower.allowed)) {
+                follower.mark = follower.allowed;
+                begin(page, follower).flag(false).tau(follower.mark);
+            }
+            return Long.MAX_VALUE;
+        }
+        boolean isDue = follower.isDue(page.mark());
+        if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page)) {
+            return Long.MAX_VALUE;
+        }
+        if (!isDue && !tellsNotices) {
+            return nextNoticesMs;
+        }
+        if (!isDue) {
+            nextNoticesMs = nowMs + NOTICES_EVERY_MS;
+        }
+        if (write(page, follower)) {
+            return Long.MAX_VALUE;
+        }
+        return isDue ? nowMs : nextNoticesMs;
+    }
+
+    private static Encoder begin(Page page, Follower follower) {
+        return follower.link.say(Section.PAGE).number(page.origin).flag(follower.isGuest);
+    }
+
+    /** Returns whether that was all. */
+    private static boolean write(Page page, Follower follower) {
+        boolean hasNews = follower.version < page.version();
+        Encoder out = begin(page, follower).flag(hasNews);
+        if (hasNews) {
+            Page.Stretch stretch = page.after(follower.version, MOST_BYTES - follower.link.frameBytes());
+            stretch.write(out);
+            stretch.entries().forEach(entry -> follower.wants.add(entry.wave()));
+            follower.version = stretch.reached();
+        }
+        boolean isAll = follower.version >= page.version();
+        out.tau(isAll ? page.mark() : Tau.NONE);
+        if (isAll) {
+            follower.mark = Tau.max(follower.mark, page.mark());
+        }
+        return isAll;
+    }
+}

@@ -1,0 +1,67 @@
+package org.crosswalk.core.delivery;
+
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.value.Tau;
+
+/** What must hold of a frame's parts beyond that they decode. Each check returns its argument, or throws some runtime exception. */
+final class FrameChecks {
+    private final Plan plan;
+
+    FrameChecks(Plan plan) {
+        this.plan = plan;
+    }
+
+    static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalArgumentException("the frame has " + otherwise);
+        }
+    }
+
+    Hello hello(Hello hello) {
+        hello.pages().pages().forEach(page -> require(page.origin() >= 0, "a page of nobody"));
+        hello.pages().awaited().forEach(this::stamp);
+        return hello;
+    }
+
+    Tau stamp(Tau stamp) {
+        require(stamp.clock() >= 0 && stamp.origin() >= 0, "a negative stamp");
+        return stamp;
+    }
+
+    Pages.Telling telling(Pages.Telling telling) {
+        require(telling.origin() >= 0, "a page of nobody");
+        if (telling.stretch() instanceof Page.Stretch stretch) {
+            long version = 0;
+            for (Page.Entry entry : stretch.entries()) {
+                require(entry.version() > version && entry.wave().origin() == telling.origin(), "a stray notice");
+                version = entry.version();
+                notices(entry.notices());
+            }
+            require(version <= stretch.reached() && stretch.floor() <= stretch.reached() + 1, "a page out of order");
+        }
+        return telling;
+    }
+
+    byte[] notices(byte[] notices) {
+        Notice.read(notices);
+        return notices;
+    }
+
+    /** An empty body is of a message for an earlier life. */
+    byte[] message(Link link, byte[] body) {
+        if (body.length > 0) {
+            Message message = Message.decode(body);
+            stamp(message.wave());
+            message.rests().forEach(this::stamp);
+            message.changes().forEach(this::change);
+        }
+        return body;
+    }
+
+    private void change(Change change) {
+        Rel rel = change.landing(plan);
+        require(rel != null, "a change for another peer's table");
+    }
+}

@@ -1,0 +1,121 @@
+package org.crosswalk.core.delivery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Tau;
+
+/** Decodes and checks all of a frame before any of it takes effect, so that a malformed one changes nothing. */
+final class FrameReader {
+    private final Delivery delivery;
+    private final Greetings greetings;
+    private final Meta meta;
+    private final FrameChecks checks;
+    private long activity;
+
+    FrameReader(Delivery delivery, Greetings greetings, Plan plan, Meta meta) {
+        this.delivery = delivery;
+        this.greetings = greetings;
+        this.meta = meta;
+        checks = new FrameChecks(plan);
+    }
+
+    /** How many hellos and sections have been taken. */
+    long activity() {
+        return activity;
+    }
+
+    /** Returns what the frame does in a turn. Throws some runtime exception if it is malformed. */
+    Runnable read(Link link, byte[] frame) {
+        Decoder in = new Decoder(frame);
+        int kind = in.octet();
+        if (kind == Hello.KIND) {
+            Hello hello = checks.hello(Hello.read(in));
+            FrameChecks.require(!in.hasMore(), "bytes after a hello");
+            return () -> {
+                activity++;
+                greetings.take(link, hello, delivery.nowMs());
+            };
+        }
+        FrameChecks.require(kind == Header.KIND, "an unknown kind of frame");
+        Header header = Header.read(in);
+        List<Runnable> sections = new ArrayList<>();
+        while (in.hasMore()) {
+            sections.add(section(link, in));
+        }
+        return () -> take(link, header, sections);
+    }
+
+    private void take(Link link, Header header, List<Runnable> sections) {
+        if (!link.isGreeted || header.life() != link.life || header.yourLife() != meta.life) {
+            return;
+        }
+        link.heardRun = header.run();
+        link.heardSerial = header.serial();
+        link.notePacedTaken(header.taken());
+        if (link.window.taken(header.taken())) {
+            link.presence.progressed(delivery.nowMs());
+        }
+        if (header.isBusy()) {
+            link.presence.heardBusy(delivery.nowMs());
+        }
+        activity += sections.size();
+        sections.forEach(Runnable::run);
+    }
+
+    private Runnable section(Link link, Decoder in) {
+        return switch (Section.of(in.octet())) {
+            case PAGE -> {
+                Pages.Telling telling = checks.telling(Pages.Telling.read(in));
+                yield () -> delivery.pages.take(link, telling);
+            }
+            case WANT -> {
+                PageRequests.Request request = PageRequests.Request.read(in);
+                checks.stamp(request.wave());
+                yield () -> delivery.pages.take(link, request);
+            }
+            case REFINE -> {
+                Tau wave = checks.stamp(in.tau());
+                long token = in.fixed64();
+                byte[] notices = checks.notices(in.bytes());
+                yield () -> delivery.pages.refine(wave, token, notices);
+            }
+            case MESSAGE -> {
+                Link.Incoming message = new Link.Incoming(in.number(), in.octet(), checks.message(link, in.bytes()));
+                yield () -> link.inbox.add(message);
+            }
+            case ANSWER -> {
+                long seq = in.number();
+                byte[] notices = in.flag() ? checks.notices(in.bytes()) : null;
+                yield () -> delivery.outboxes.answered(link, seq, notices);
+            }
+            case FLOOR -> {
+                int peer = in.integer();
+                Tau floor = in.tau();
+                long version = in.number();
+                yield () -> delivery.horizon.heard(link, peer, floor, version, delivery.nowMs());
+            }
+            case WORD -> {
+                long word = in.number();
+                yield () -> delivery.pages.words.learn(word);
+            }
+            case HIDES -> {
+                long taken = in.number();
+                Tau firstHidden = in.tau();
+                yield () -> delivery.rewrites.drop(link, taken, firstHidden);
+            }
+            case DEPOSITS -> {
+                BooleanSupplier mustSync = delivery.deposits.decode(link, in);
+                yield () -> {
+                    if (mustSync.getAsBoolean()) {
+                        link.isChanged = true;
+                        delivery.outboxes.requireSync();
+                    }
+                };
+            }
+        };
+    }
+}

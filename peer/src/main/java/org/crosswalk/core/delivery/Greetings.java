@@ -1,0 +1,124 @@
+package org.crosswalk.core.delivery;
+
+import java.util.HashSet;
+import java.util.List;
+import org.crosswalk.core.deposits.Deposits;
+import org.crosswalk.core.lineage.Runs;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Tau;
+
+/** Begins and ends connections, and finds out at each hello whether either end has lost its disk. */
+final class Greetings {
+    private final int self;
+    private final Batch batch;
+    private final Meta meta;
+    private final Pages pages;
+    private final Deposits deposits;
+    private final Outboxes outboxes;
+    private final Delivery.Taker taker;
+    private boolean isOldCopy;
+    private boolean hasMetNeighbour;
+
+    Greetings(
+            int self, Batch batch, Meta meta, Pages pages, Deposits deposits, Outboxes outboxes, Delivery.Taker taker) {
+        this.self = self;
+        this.batch = batch;
+        this.meta = meta;
+        this.pages = pages;
+        this.deposits = deposits;
+        this.outboxes = outboxes;
+        this.taker = taker;
+    }
+
+    boolean isOldCopy() {
+        return isOldCopy;
+    }
+
+    boolean hasMetNeighbour() {
+        return hasMetNeighbour;
+    }
+
+    void connected(Link link, long connection, long nowMs) {
+        // A recovery takes nothing until it has its log, and the neighbour may not come again.
+        List<Link.Incoming> untaken = meta.isRecovering ? List.copyOf(link.inbox) : List.of();
+        forget(link, nowMs);
+        deposits.disconnected(link);
+        link.inbox.addAll(untaken);
+        link.connection = connection;
+        link.owesHello = true;
+    }
+
+    private void forget(Link link, long nowMs) {
+        link.forgetConnection(nowMs);
+        pages.disconnected(link);
+    }
+
+    Hello hello(Link link) {
+        return new Hello(
+                link.edition,
+                meta.life,
+                link.life,
+                meta.clock,
+                link.taken,
+                link.heardRun,
+                link.heardSerial,
+                meta.isRecovering ? Hello.RECOVERING : link.deferred,
+                outboxes.owed(link),
+                pages.summary());
+    }
+
+    void take(Link link, Hello hello, long nowMs) {
+        if (!hello.edition().equals(link.edition)) {
+            return;
+        }
+        meta.clock = Math.max(meta.clock, hello.clock());
+        hasMetNeighbour = true;
+        if (!Runs.hasHad(batch, meta, hello.yourLife(), hello.yourRun(), hello.yourSerial())) {
+            isOldCopy = true;
+            return;
+        }
+        long taken = hello.yourLife() == meta.life && hello.life() == link.life ? hello.taken() : 0;
+        if (hello.life() != link.life) {
+            beginLife(link, hello.life(), nowMs);
+        }
+        link.notePacedTaken(taken);
+        link.presence.greeted(nowMs);
+        if (!link.isGreeted) {
+            link.window.restartAfter(taken);
+            link.isGreeted = true;
+            outboxes.answerAgain(link);
+            pages.words.tellAll(link);
+        }
+        link.isRecovering = hello.deferred() == Hello.RECOVERING;
+        link.window.forgetAnswers(link.entries.values());
+        outboxes.closeTaken(link, taken, new HashSet<>(hello.owed()), hello.deferred());
+        pages.take(link, hello.pages());
+        Tau ownMark = pages.follow(link, self);
+        if (!meta.isRecovering && deposits.log().lacks(ownMark)) {
+            isOldCopy = true;
+            return;
+        }
+        if (hello.deferred() > 0) {
+            link.presence.fallBehind();
+            outboxes.giveUp(link);
+        }
+        if (link.isRecovering) {
+            pages.mentionAll(link);
+        }
+    }
+
+    private void beginLife(Link link, long life, long nowMs) {
+        forget(link, nowMs);
+        link.life = life;
+        outboxes.beginFeed(link);
+        link.taken = link.toldTaken = link.deferred = link.heardRun = 0;
+        link.lastVoid = link.lastSeq;
+        deposits.lost(link);
+        link.isChanged = link.owesHello = true;
+        outboxes.requireSync();
+        link.presence.fallBehind();
+        outboxes.giveUp(link);
+        taker.resend(link);
+    }
+}

@@ -1,0 +1,30 @@
+package org.crosswalk.core.delivery;
+
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+
+/**
+ * Begins every frame but a {@link Hello}. By itself it is a heartbeat.
+ *
+ * @param run with {@code serial}, the state of the sender's disk
+ * @param isBusy the sender has more work than it can do at once
+ */
+record Header(long life, long yourLife, long run, long serial, long taken, boolean isBusy) {
+    /** The frame's first byte. */
+    static final int KIND = 1;
+
+    Encoder write(Encoder out) {
+        return out.octet(KIND)
+                .number(life)
+                .number(yourLife)
+                .number(run)
+                .number(serial)
+                .number(taken)
+                .flag(isBusy);
+    }
+
+    /** From after the first byte. */
+    static Header read(Decoder in) {
+        return new Header(in.number(), in.number(), in.number(), in.number(), in.number(), in.flag());
+    }
+}

@@ -1,0 +1,62 @@
+package org.crosswalk.core.delivery;
+
+import java.util.List;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * The first frame of a connection. It is said again when its sender's life, or what it has put off, changes.
+ *
+ * @param yourLife the addressee's life, as far as the sender knows
+ * @param taken the last of that life's messages that the sender has taken
+ * @param yourRun with {@code yourSerial}, the latest state of the addressee's disk that the sender has heard of
+ * @param deferred messages up to this one have gone into the sender's repair. It is {@link #RECOVERING} while all do
+ * @param owed the messages that are taken and not done
+ */
+record Hello(
+        Tau edition,
+        long life,
+        long yourLife,
+        long clock,
+        long taken,
+        long yourRun,
+        long yourSerial,
+        long deferred,
+        List<Long> owed,
+        Pages.Summary pages) {
+    /** The frame's first byte. */
+    static final int KIND = 0;
+
+    static final long RECOVERING = Long.MAX_VALUE;
+
+    byte[] encode() {
+        Encoder out = new Encoder()
+                .octet(KIND)
+                .tau(edition)
+                .number(life)
+                .number(yourLife)
+                .number(clock)
+                .number(taken)
+                .number(yourRun)
+                .number(yourSerial)
+                .number(deferred);
+        pages.write(out.list(owed, out::number));
+        return out.toBytes();
+    }
+
+    /** From after the first byte. */
+    static Hello read(Decoder in) {
+        return new Hello(
+                in.tau(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.list(in::number),
+                Pages.Summary.read(in));
+    }
+}

@@ -1,0 +1,305 @@
+package org.crosswalk.core.delivery;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * What this peer knows of one origin's waves: a mark, up to which they are sealed, and a log of their notices by version. A wave's later
+ * entry replaces its earlier one, and an entry without notices closes it. All entries below the floor are closed, and are not kept.
+ *
+ * <p>A copy that has only part of another's log lacks the waves whose entries were replaced further on. So it takes no mark and no floor
+ * until it is whole again: else such a wave would look sealed with nothing stuck.
+ */
+final class Page {
+    interface Observer {
+        /** A wave's entry has changed, or the floor has closed it. */
+        void entered(Page page, Tau wave, boolean wasStuck, boolean isStuck);
+
+        /** A wave that is sealed with nothing stuck is about to get notices. */
+        void reopening(Tau wave);
+
+        void sealed(Page page);
+
+        /** The log has grown by so many bytes. */
+        void grown(long bytes);
+    }
+
+    /** Empty notices close the wave. */
+    record Entry(long version, Tau wave, byte[] notices) {}
+
+    /**
+     * A stretch of another copy's log.
+     *
+     * @param reached the version up to which it tells all
+     * @param wholeAt the version at which that copy is whole
+     * @param floor 0 unless the stretch is all that the copy has
+     */
+    record Stretch(List<Entry> entries, long reached, long wholeAt, long floor) {
+        Encoder write(Encoder out) {
+            return out.list(
+                            entries,
+                            entry -> out.number(entry.version).tau(entry.wave).bytes(entry.notices))
+                    .number(reached)
+                    .number(wholeAt - reached)
+                    .number(floor);
+        }
+
+        static Stretch read(Decoder in) {
+            List<Entry> entries = in.list(() -> new Entry(in.number(), in.tau(), in.bytes()));
+            long reached = in.number();
+            return new Stretch(entries, reached, reached + in.number(), in.number());
+        }
+    }
+
+    final int origin;
+    /** Nobody writes it any more: all of its origin is sealed, and nothing stuck. */
+    final boolean isEnded;
+
+    private final Batch batch;
+    private final Observer observer;
+    private Tau mark = Tau.NONE;
+    private long version;
+    private long floor;
+    private long wholeAt;
+
+    /** What was told while the copy was not whole. */
+    private Tau offeredMark = Tau.NONE;
+
+    private long offeredFloor;
+
+    /** How many waves have open notices, and a stamp before which none has. */
+    private long stuck;
+
+    private Tau firstStuck = Tau.NEVER;
+
+    Page(int origin, boolean isEnded, Batch batch, Observer observer) {
+        this.origin = origin;
+        this.isEnded = isEnded;
+        this.batch = batch;
+        this.observer = observer;
+    }
+
+    void load(byte[] record) {
+        Decoder in = new Decoder(record);
+        mark = in.tau();
+        version = in.number();
+        floor = in.number();
+        wholeAt = in.number();
+        if (version > 0) {
+            batch.scan(log(), key(floor), (key, value) -> {
+                Entry entry = entry(key, value);
+                observer.grown(value.length);
+                count(entry.wave, false, entry.notices.length > 0);
+                return true;
+            });
+        }
+    }
+
+    void save() {
+        batch.put(
+                Space.PAGE.key().number(origin),
+                new Encoder().tau(mark).number(version).number(floor).number(wholeAt));
+    }
+
+    Tau mark() {
+        return mark;
+    }
+
+    long version() {
+        return version;
+    }
+
+    boolean hasStuck() {
+        return stuck > 0 && !isEnded;
+    }
+
+    boolean isSealed(Tau wave) {
+        return wave.isAtMost(mark) || isEnded;
+    }
+
+    boolean isStuck(Tau wave) {
+        return !isEnded && versionOf(wave) != 0;
+    }
+
+    /** All waves up to this one have arrived everywhere. */
+    Tau lastWhole() {
+        return Tau.min(mark, firstStuck.previous());
+    }
+
+    /** Of a wave that is stuck. */
+    byte[] notices(Tau wave) {
+        byte[] record = Objects.requireNonNull(batch.get(key(versionOf(wave))));
+        return Arrays.copyOfRange(record, new Encoder().tau(wave).size(), record.length);
+    }
+
+    static void forEachStuck(Batch batch, Consumer<Tau> visitor) {
+        batch.forEach(
+                Space.STUCK.key(), (key, _) -> visitor.accept(Decoder.ofKey(key).tau()));
+    }
+
+    void seal(Tau upTo) {
+        if (upTo.isAfter(mark)) {
+            mark = upTo;
+            observer.sealed(this);
+        }
+    }
+
+    /** For the writer, whose new version must be above all that its earlier lives may have used. */
+    void publish(Tau wave, byte[] notices, long leastVersion) {
+        boolean wasStuck = versionOf(wave) != 0;
+        enter(new Entry(Math.max(version + 1, leastVersion), wave, notices));
+        if (wasStuck) {
+            long[] firstOpen = {version + 1};
+            batch.scan(log(), key(floor), (key, value) -> {
+                Entry entry = entry(key, value);
+                firstOpen[0] = entry.notices.length > 0 ? entry.version : firstOpen[0];
+                return entry.notices.length == 0;
+            });
+            raiseFloor(firstOpen[0]);
+        }
+    }
+
+    /** Says the same of a stuck wave in other words, so the version stays. */
+    void restate(Tau wave, byte[] notices) {
+        long at = versionOf(wave);
+        delete(at);
+        put(new Entry(at, wave, notices));
+    }
+
+    /** The entries after this version, or about so many bytes of them. */
+    Stretch after(long known, int mostBytes) {
+        List<Entry> entries = new ArrayList<>();
+        int[] bytes = {0};
+        batch.scan(log(), key(Math.max(known + 1, floor)), (key, value) -> {
+            entries.add(entry(key, value));
+            bytes[0] += value.length;
+            return bytes[0] < mostBytes;
+        });
+        long reached = bytes[0] >= mostBytes && !entries.isEmpty() ? entries.getLast().version : version;
+        return new Stretch(entries, reached, Math.max(version, wholeAt), reached == version ? floor : 0);
+    }
+
+    void take(Stretch stretch) {
+        if (stretch.reached > version) {
+            wholeAt = Math.max(wholeAt, stretch.wholeAt);
+            stretch.entries.stream().filter(entry -> entry.version > version).forEach(this::enter);
+            version = stretch.reached;
+        }
+        offeredFloor = Math.max(offeredFloor, stretch.floor);
+    }
+
+    /** Takes another copy's mark, after all of that copy's log. */
+    void offer(Tau upTo) {
+        offeredMark = Tau.max(offeredMark, upTo);
+        if (version >= wholeAt) {
+            raiseFloor(offeredFloor);
+            seal(offeredMark);
+        }
+    }
+
+    private void enter(Entry entry) {
+        long old = versionOf(entry.wave);
+        if (old != 0) {
+            delete(old);
+        } else if (entry.wave.isAtMost(mark) && entry.notices.length > 0) {
+            observer.reopening(entry.wave);
+        }
+        version = entry.version;
+        put(entry);
+        setOpen(entry.wave, old != 0, entry.notices.length > 0 ? entry.version : 0);
+    }
+
+    private void raiseFloor(long to) {
+        if (to <= floor) {
+            return;
+        }
+        List<Tau> closed = new ArrayList<>();
+        batch.scan(log(), key(floor), (key, value) -> {
+            Entry entry = entry(key, value);
+            if (entry.version < to) {
+                batch.delete(key);
+                observer.grown(-value.length);
+                if (entry.notices.length > 0) {
+                    closed.add(entry.wave);
+                }
+            }
+            return entry.version < to;
+        });
+        floor = to;
+        // The observer may ask about any wave, so none of them may still name an entry that is gone.
+        closed.forEach(wave -> store(wave, true, 0));
+        closed.forEach(wave -> observer.entered(this, wave, true, false));
+    }
+
+    private void setOpen(Tau wave, boolean wasStuck, long at) {
+        store(wave, wasStuck, at);
+        observer.entered(this, wave, wasStuck, at != 0);
+    }
+
+    private void store(Tau wave, boolean wasStuck, long at) {
+        if (at != 0) {
+            batch.put(stuckKey(wave), new Encoder().number(at));
+        } else if (wasStuck) {
+            batch.delete(stuckKey(wave));
+        }
+        count(wave, wasStuck, at != 0);
+    }
+
+    private void count(Tau wave, boolean wasStuck, boolean isStuck) {
+        stuck += (isStuck ? 1 : 0) - (wasStuck ? 1 : 0);
+        if (stuck == 0) {
+            firstStuck = Tau.NEVER;
+        } else if (isStuck) {
+            firstStuck = Tau.min(firstStuck, wave);
+        }
+    }
+
+    /** Of its open notices, or 0. */
+    private long versionOf(Tau wave) {
+        return wave.isAtLeast(firstStuck) && batch.get(stuckKey(wave)) instanceof byte[] at
+                ? new Decoder(at).number()
+                : 0;
+    }
+
+    private void put(Entry entry) {
+        byte[] record = new Encoder(entry.notices.length + 16)
+                .tau(entry.wave)
+                .raw(entry.notices)
+                .toBytes();
+        batch.put(key(entry.version), record);
+        observer.grown(record.length);
+    }
+
+    private void delete(long at) {
+        observer.grown(-Objects.requireNonNull(batch.get(key(at))).length);
+        batch.delete(key(at));
+    }
+
+    private static Entry entry(byte[] key, byte[] record) {
+        Tau wave = new Decoder(record).tau();
+        return new Entry(
+                new Decoder(key, key.length - Long.BYTES).fixed64(),
+                wave,
+                Arrays.copyOfRange(record, new Encoder().tau(wave).size(), record.length));
+    }
+
+    private Encoder log() {
+        return Space.NOTICE.key().number(origin);
+    }
+
+    private Encoder key(long at) {
+        return log().fixed64(at);
+    }
+
+    private static Encoder stuckKey(Tau wave) {
+        return Space.STUCK.key().tau(wave);
+    }
+}

@@ -1,0 +1,175 @@
+package org.crosswalk.core.delivery;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Numbers;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * Finds another way for a page whose usual way may be broken. A request goes along one shortest path to the page's writer, and each peer on
+ * it then follows the next. It lists the broken links that it has met, so it goes round them, and ends when no path is left. It is never
+ * flooded, and never repeated by the clock: a peer on its path asks anew when one of its own links goes or comes.
+ */
+final class PageRequests {
+    /** Peers with different editions may disagree about the way. */
+    private static final int MOST_HOPS = 1_000;
+
+    private static final long EVERY_MS = 500;
+
+    record Request(Tau wave, int hopsLeft, Set<Long> broken) {
+        void write(Encoder out) {
+            out.tau(wave).number(hopsLeft).list(broken, out::number);
+        }
+
+        static Request read(Decoder in) {
+            return new Request(in.tau(), Math.min(in.integer(), MOST_HOPS), new TreeSet<>(in.list(in::number)));
+        }
+    }
+
+    private final Plan plan;
+    private final List<Link> links;
+    private final IntFunction<Page> pages;
+    private final Routes routes;
+
+    /** By origin, the latest wave that was asked for here. */
+    private final Map<Integer, Tau> sought = new TreeMap<>();
+
+    private final Set<Integer> toAsk = new TreeSet<>();
+
+    /** The origins that each neighbour has told of, since this peer started. */
+    private final Map<Link, Set<Integer>> toldBy = new HashMap<>();
+
+    /** By index, the links that were present at the last look, and those that have been given up on since they were. */
+    private final BitSet present = new BitSet();
+
+    private final BitSet lost = new BitSet();
+    private long nextMs;
+
+    PageRequests(Plan plan, List<Link> links, IntFunction<Page> pages) {
+        this.plan = plan;
+        this.links = links;
+        this.pages = pages;
+        routes = new Routes(plan.peers.size(), this::neighbours);
+    }
+
+    private int[] neighbours(int peer) {
+        return plan.atlas.numbers.fate(peer) != Numbers.Fate.IN_FORCE
+                ? new int[0]
+                : plan.network.neighbours(plan.peers.get(peer)).stream()
+                        .mapToInt(plan::peer)
+                        .toArray();
+    }
+
+    void ask(Tau wave) {
+        sought.merge(wave.origin(), wave, Tau::max);
+        toAsk.add(wave.origin());
+    }
+
+    void pass(Request request) {
+        sought.merge(request.wave.origin(), request.wave, Tau::max);
+        send(request);
+    }
+
+    void told(Link link, int origin) {
+        toldBy.computeIfAbsent(link, _ -> new HashSet<>()).add(origin);
+    }
+
+    /** Asks anew if a neighbour has come, or has been given up on. */
+    void watchLinks(Iterable<Page> known) {
+        for (int i = 0; i < links.size(); i++) {
+            Link link = links.get(i);
+            if (link.isPresent() && !present.get(i)) {
+                present.set(i);
+                lost.clear(i);
+                toldBy.putIfAbsent(link, new HashSet<>());
+                askAgain();
+            } else if (!link.isPresent()) {
+                present.clear(i);
+                if (link.isBehind() && !lost.get(i)) {
+                    lost.set(i);
+                    lost(link, known);
+                }
+            }
+        }
+    }
+
+    /** What was stuck when it last told of it may never be closed by it. Before its first word, it may have told of anything. */
+    private void lost(Link link, Iterable<Page> known) {
+        Set<Integer> told = toldBy.get(link);
+        for (Page page : known) {
+            if (page.hasStuck() && (told == null || told.contains(page.origin))) {
+                ask(Tau.stamp(0, page.origin));
+            }
+        }
+        askAgain();
+    }
+
+    private void askAgain() {
+        sought.values().removeIf(wave -> !isMissing(wave));
+        toAsk.addAll(sought.keySet());
+    }
+
+    private boolean isMissing(Tau wave) {
+        Page page = pages.apply(wave.origin());
+        return !page.isSealed(wave) || page.hasStuck();
+    }
+
+    boolean isIdle() {
+        return toAsk.isEmpty();
+    }
+
+    /** Returns when to look again. */
+    long send(long nowMs) {
+        if (toAsk.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowMs < nextMs) {
+            return nextMs;
+        }
+        nextMs = nowMs + EVERY_MS;
+        for (int origin : toAsk) {
+            if (sought.get(origin) instanceof Tau wave && isMissing(wave)) {
+                send(new Request(wave, MOST_HOPS, Set.of()));
+            }
+        }
+        toAsk.clear();
+        return Long.MAX_VALUE;
+    }
+
+    private void send(Request request) {
+        int origin = request.wave.origin();
+        if (request.hopsLeft <= 0) {
+            return;
+        }
+        if (origin >= plan.peers.size()) {
+            // This peer need not have the edition that added it. It can only ask those next to it.
+            links.stream()
+                    .filter(Link::isPresent)
+                    .forEach(link -> new Request(request.wave, 0, Set.of()).write(link.say(Section.WANT)));
+            return;
+        }
+        Set<Long> broken = new TreeSet<>(request.broken);
+        links.stream().filter(link -> !link.isPresent()).forEach(link -> broken.add(Routes.link(plan.self, link.peer)));
+        int next = routes.next(plan.self, writer(origin), broken);
+        links.stream()
+                .filter(link -> link.peer == next)
+                .forEach(link -> new Request(request.wave, request.hopsLeft - 1, broken).write(link.say(Section.WANT)));
+    }
+
+    private int writer(int origin) {
+        String name = plan.peers.get(origin);
+        return plan.atlas.numbers.isLaptop(name)
+                ? plan.peer(plan.atlas.numbers.linksOf(name).keySet().iterator().next())
+                : origin;
+    }
+}

@@ -1,0 +1,124 @@
+package org.crosswalk.core.delivery;
+
+/**
+ * Decides whether waves wait for a neighbour. While they do, its pace holds back their origins' commits. While it is <i>behind</i>, all that
+ * is queued for it is stuck at once, and the others go on without it. This decides who waits, and never what a read shows.
+ *
+ * <pre>
+ * AWAITED to SILENT   it has neither taken anything nor been busy for 4 s
+ * AWAITED to BEHIND   it has had no connection for 1 s; or it recovers;
+ *                     or a message has waited for 4 s with both ends idle, so the line is too slow
+ * SILENT to AWAITED   it is heard again within 10 s
+ * SILENT to BEHIND    it is not, or its connection ends
+ * BEHIND to AWAITED   it has been sent its whole backlog
+ * </pre>
+ *
+ * <p>A busy neighbour is never absent. Going on without one costs notices, and sets the origins free to commit more, so under overload it
+ * would feed on itself.
+ */
+final class Presence {
+    private static final long DOWN_MS = 1_000;
+    private static final long PATIENCE_MS = 4_000;
+    private static final long FORGIVEN_MS = 10_000;
+
+    private enum State {
+        AWAITED,
+        SILENT,
+        BEHIND
+    }
+
+    private final Strain own;
+    private State state = State.AWAITED;
+    private boolean isConnected;
+
+    /** When it last showed that it works, was lost, or began to be waited for. */
+    private long progressMs;
+
+    private long busyAtMs = Long.MIN_VALUE;
+
+    Presence(Strain own) {
+        this.own = own;
+    }
+
+    boolean isBehind() {
+        return state != State.AWAITED;
+    }
+
+    boolean isSilent() {
+        return state == State.SILENT;
+    }
+
+    boolean wasHeardLately(long nowMs) {
+        return nowMs < progressMs + PATIENCE_MS;
+    }
+
+    /** When either end was last busy. */
+    long busyAtMs() {
+        return Math.max(busyAtMs, own.busyAtMs());
+    }
+
+    void greeted(long nowMs) {
+        isConnected = true;
+        progressed(nowMs);
+    }
+
+    /** A neighbour that keeps calling and never says hello gains no time by that. */
+    void disconnected(long nowMs) {
+        if (isConnected) {
+            progressMs = nowMs;
+        }
+        isConnected = false;
+        if (state == State.SILENT) {
+            state = State.BEHIND;
+        }
+    }
+
+    /** Something is sent while nothing was awaited. */
+    void awaitFrom(long nowMs) {
+        if (state == State.AWAITED) {
+            progressMs = nowMs;
+        }
+    }
+
+    void progressed(long nowMs) {
+        if (state == State.SILENT) {
+            // Its backlog is short. Were it to stay behind, a load that keeps it busy would never let it catch up.
+            state = nowMs < progressMs + PATIENCE_MS + FORGIVEN_MS ? State.AWAITED : State.BEHIND;
+            busyAtMs = nowMs;
+        }
+        progressMs = nowMs;
+    }
+
+    void heardBusy(long nowMs) {
+        busyAtMs = nowMs;
+        progressed(nowMs);
+    }
+
+    /**
+     * When it falls behind, if nothing is heard.
+     *
+     * @param oldestMs when the first message was queued that it has not taken and a wave waits for, or {@code Long.MAX_VALUE}
+     */
+    long deadlineMs(boolean owesAnswers, long oldestMs) {
+        if (!isConnected) {
+            return progressMs + DOWN_MS;
+        }
+        long silentMs = owesAnswers ? Math.max(progressMs, own.awakeSinceMs()) + PATIENCE_MS : Long.MAX_VALUE;
+        return oldestMs == Long.MAX_VALUE ? silentMs : Math.min(silentMs, Math.max(oldestMs, busyAtMs()) + PATIENCE_MS);
+    }
+
+    void timedOut(long nowMs) {
+        state = isConnected && !wasHeardLately(nowMs) ? State.SILENT : State.BEHIND;
+    }
+
+    void fallBehind() {
+        state = State.BEHIND;
+    }
+
+    /** All that is queued has been sent. It counts only in a turn that has heard from the neighbour. */
+    void caughtUp(long nowMs) {
+        if (nowMs == progressMs) {
+            state = State.AWAITED;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package org.crosswalk.core.delivery;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.core.deposits.Deposits;
+import org.crosswalk.core.deposits.OwnLog;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Tau;
+
+/**
+ * Moves the marks of the pages that this peer writes: its own, unless it is a laptop, and its laptops'. A wave is sealed when it and all
+ * earlier ones of its origin are launched, answered and deposited.
+ */
+final class Sealer {
+    private static final class Origin {
+        final TreeSet<Tau> unanswered = new TreeSet<>();
+
+        /** Of a laptop: all of its transactions up to this one have been taken here. */
+        Tau launched = Tau.NONE;
+
+        /** Its latest repair. Nothing is sealed while that is unanswered. */
+        Tau repair = Tau.NONE;
+    }
+
+    private final int self;
+    private final boolean isLaptop;
+    private final Batch batch;
+    private final Meta meta;
+    private final Pages pages;
+    private final Deposits deposits;
+    private final Map<Integer, Origin> origins = new TreeMap<>();
+
+    Sealer(int self, boolean isLaptop, Batch batch, Meta meta, List<Link> links, Pages pages, Deposits deposits) {
+        this.self = self;
+        this.isLaptop = isLaptop;
+        this.batch = batch;
+        this.meta = meta;
+        this.pages = pages;
+        this.deposits = deposits;
+        origins.put(self, new Origin());
+        for (Link link : links) {
+            if (link.isLaptop) {
+                Origin laptop = new Origin();
+                laptop.launched = link.isClosed ? Tau.NEVER : batch.tau(launchedName(link));
+                origins.put(link.peer, laptop);
+            }
+        }
+    }
+
+    private static String launchedName(Link laptop) {
+        return "launched " + laptop.peer;
+    }
+
+    private Origin origin(int peer) {
+        return Objects.requireNonNull(origins.get(peer));
+    }
+
+    /** Whether the roots of this origin's waves are here. */
+    boolean hasRootsOf(int peer) {
+        return origins.containsKey(peer);
+    }
+
+    boolean hasUnanswered(Link laptop) {
+        return !origin(laptop.peer).unanswered.isEmpty();
+    }
+
+    void launched(Link laptop, Tau upTo) {
+        Origin origin = origin(laptop.peer);
+        if (upTo.isAfter(origin.launched)) {
+            origin.launched = upTo;
+            batch.setTau(launchedName(laptop), upTo);
+        }
+    }
+
+    void opened(Tau wave) {
+        Origin origin = origin(wave.origin());
+        origin.unanswered.add(wave);
+        if (wave.isRepair()) {
+            origin.repair = Tau.max(origin.repair, wave);
+        }
+    }
+
+    void answered(Tau wave) {
+        origin(wave.origin()).unanswered.remove(wave);
+    }
+
+    void seal() {
+        if (meta.isRecovering
+                || (meta.repair.isSome() && origin(self).unanswered.contains(meta.repair))) {
+            return;
+        }
+        origins.forEach((peer, origin) -> {
+            if (!origin.unanswered.contains(origin.repair)) {
+                Tau upTo = Tau.min(lastLaunched(peer, origin), deposits.lastSealable(peer));
+                pages.seal(
+                        peer,
+                        origin.unanswered.isEmpty()
+                                ? upTo
+                                : Tau.min(upTo, origin.unanswered.first().previous()));
+            }
+        });
+    }
+
+    private Tau lastLaunched(int peer, Origin origin) {
+        if (peer == self) {
+            return isLaptop ? Tau.NONE : OwnLog.lastWave(batch, meta);
+        }
+        return meta.repair.isSome() ? Tau.NONE : origin.launched;
+    }
+}

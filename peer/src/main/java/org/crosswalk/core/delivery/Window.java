@@ -1,0 +1,80 @@
+package org.crosswalk.core.delivery;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** What has been sent on a connection, and is not yet taken or not yet answered. */
+final class Window {
+    private record Untaken(Entry entry, int bytes) {}
+
+    private final Deque<Untaken> untaken = new ArrayDeque<>();
+    private long sent;
+    private int untakenBytes;
+    private int unanswered;
+
+    /** The last message that need not be sent. */
+    long sent() {
+        return sent;
+    }
+
+    int untakenCount() {
+        return untaken.size();
+    }
+
+    int untakenBytes() {
+        return untakenBytes;
+    }
+
+    /** The weight of the messages that have had no answer. */
+    int unanswered() {
+        return unanswered;
+    }
+
+    void restartAfter(long taken) {
+        sent = taken;
+        untaken.clear();
+        untakenBytes = 0;
+    }
+
+    void skipTo(long seq) {
+        sent = seq;
+    }
+
+    void add(Entry entry, int bytes) {
+        sent = entry.seq;
+        untaken.add(new Untaken(entry, bytes));
+        untakenBytes += bytes;
+        unanswered += entry.weight;
+        entry.isInWindow = true;
+    }
+
+    /** Returns whether the neighbour has taken more, or has nothing to take. */
+    boolean taken(long upTo) {
+        boolean isProgress = untaken.isEmpty();
+        while (!untaken.isEmpty() && untaken.getFirst().entry.seq <= upTo) {
+            untakenBytes -= untaken.removeFirst().bytes;
+            isProgress = true;
+        }
+        return isProgress;
+    }
+
+    void answered(Entry entry) {
+        if (entry.isInWindow) {
+            unanswered -= entry.weight;
+            entry.isInWindow = false;
+        }
+    }
+
+    /** After a hello, which stands for all answers so far. */
+    void forgetAnswers(Iterable<Entry> entries) {
+        entries.forEach(entry -> entry.isInWindow = false);
+        unanswered = 0;
+    }
+
+    /** When the next message to be taken was queued, if a wave waits for it; else {@code Long.MAX_VALUE}. */
+    long oldestMs() {
+        return !untaken.isEmpty() && untaken.getFirst().entry.isOpen
+                ? untaken.getFirst().entry.queuedMs
+                : Long.MAX_VALUE;
+    }
+}
