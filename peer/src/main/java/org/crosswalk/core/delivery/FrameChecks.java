@@ -54,6 +54,9 @@ final class FrameChecks {
         if (body.length > 0) {
             Message message = Message.decode(body);
             stamp(message.wave());
+            require(
+                    !message.is(Message.FIRST) || (link.isLaptop && message.wave().origin() == link.peer),
+                    "a commit that this peer does not seal");
             message.rests().forEach(this::stamp);
             message.changes().forEach(this::change);
         }

@@ -1,0 +1,140 @@
+package org.crosswalk.core.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One of south's frames is damaged. North refuses it or takes it, and either way goes on working. West is away, so the frames have notices
+ * too.
+ */
+class MalformedFramesTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 500);
+    private static final String EXAMS = "CREATE TABLE exam (id INT PRIMARY KEY, course TEXT NOT NULL, grade INT);";
+    private static final Network NETWORK = NetworkReader.read(Map.of(
+            "peers/south/peer.toml", "api = 'south:7001'\nlink = 'south:8001'",
+            "peers/south/schema.sql", EXAMS,
+            "peers/west/peer.toml", "api = 'west:7001'\nlink = 'west:8001'",
+            "peers/west/schema.sql", EXAMS,
+            "peers/north/peer.toml", "api = 'north:7001'\nlink = 'north:8001'",
+            "peers/north/schema.sql", """
+                    CREATE TABLE course (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE);
+                    CREATE TABLE exam (id INT PRIMARY KEY, course INT REFERENCES course, grade INT CHECK (grade < 9));
+                    """,
+            "mappings/all.map", """
+                    mapping there: south.exam(id: i, course: k, grade: g)
+                      -> north.course(id: c, code: k), north.exam(id: i, course: c, grade: g).
+                    mapping back: north.course(id: c, code: k), north.exam(id: i, course: c, grade: g), g > 5
+                      -> south.exam(id: i, course: k, grade: g).
+                    mapping away: south.exam(id: i, course: k, grade: g) -> west.exam(id: i, course: k, grade: g).
+                    mapping round: west.exam(id: i, course: k, grade: g)
+                      -> north.course(id: c, code: k), north.exam(id: i, course: c, grade: g).
+                    """));
+    private static final Table EXAM = NETWORK.peer("south").tables().get("exam");
+    private static final Table NORTHS_EXAM = NETWORK.peer("north").tables().get("exam");
+    private static final Value ID = new Value.Int(1);
+    private static final List<Edit> EDITS = List.of(
+            new Edit.Insert(EXAM, Map.of(0, ID, 1, new Value.Text("LAW"), 2, new Value.Int(7))),
+            new Edit.Update(EXAM, List.of(ID), Map.of(2, new Value.Int(8))),
+            new Edit.Delete(EXAM, List.of(ID)));
+
+    /** The index of the frame that each byte is in. */
+    private final List<Integer> frameOfByte = new ArrayList<>();
+
+    @Test
+    void noDamageBringsTheReceiverDown() {
+        assertThat(isTaken(-1, UnaryOperator.identity())).isTrue();
+        List<Integer> frames = List.copyOf(frameOfByte);
+        Map<String, String> failures = new TreeMap<>();
+        int refused = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            try {
+                refused += isTaken(frames.get(random.nextInt(frames.size())), frame -> damage(frame, random)) ? 0 : 1;
+            } catch (RuntimeException e) {
+                failures.putIfAbsent(Arrays.stream(e.getStackTrace()).limit(6).toList().toString(), "seed " + seed + ": " + e + "\n");
+            }
+        }
+        assertThat(failures).isEmpty();
+        assertThat(refused).isBetween(1, SEEDS - 1);
+    }
+
+    @Test
+    void whatFollowsAMalformedFrameIsNotTaken() {
+        Engine north = engine("north");
+        Engine south = engine("south");
+        north.connected("south", 1);
+        south.connected("north", 1);
+        byte[] hello = south.turn(0, 1).frames().getFirst().bytes();
+
+        assertThat(north.receive("south", 1, new byte[0])).isFalse();
+        north.receive("south", 1, hello);
+        north.turn(0, 1);
+
+        assertThat(north.status().links()).noneMatch(link -> link.connected());
+    }
+
+    private static byte[] damage(byte[] frame, SplittableRandom random) {
+        byte[] bytes = frame.clone();
+        int at = random.nextInt(bytes.length);
+        switch (random.nextInt(8)) {
+            case 0 -> bytes = Arrays.copyOf(bytes, at);
+            case 1 -> Arrays.fill(bytes, at, Math.min(bytes.length, at + 10), (byte) 0xff);
+            case 2 -> bytes[at] = (byte) random.nextInt(4);
+            case 3, 4 -> bytes[at] ^= (byte) random.nextInt(1, 256);
+            default -> bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        }
+        return bytes;
+    }
+
+    private boolean isTaken(int damaged, UnaryOperator<byte[]> damage) {
+        Engine north = engine("north");
+        Engine south = engine("south");
+        north.connected("south", 1);
+        south.connected("north", 1);
+        frameOfByte.clear();
+        int frames = 0;
+        for (int turn = 0; turn < 10 * (EDITS.size() + 2); turn++) {
+            if (turn % 10 == 9 && turn / 10 < EDITS.size()) {
+                south.submit(turn, null, List.of(EDITS.get(turn / 10)));
+            }
+            long nowMs = 500L * turn;
+            for (Ready.Frame frame : south.turn(nowMs, 1 + nowMs).frames()) {
+                for (int i = 0; i < frame.bytes().length; i++) {
+                    frameOfByte.add(frames);
+                }
+                if (!north.receive("south", 1, frames++ == damaged ? damage.apply(frame.bytes()) : frame.bytes())) {
+                    return false;
+                }
+            }
+            north.turn(nowMs, 1 + nowMs).frames().forEach(frame -> south.receive("north", 1, frame.bytes()));
+            north.status();
+            north.held(null, 10);
+            north.why(NORTHS_EXAM, List.of(ID));
+        }
+        return true;
+    }
+
+    private static Engine engine(String name) {
+        Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
+        return new ThirdEngine(NETWORK, identity, new MemoryStore(), Limits.USUAL);
+    }
+}
