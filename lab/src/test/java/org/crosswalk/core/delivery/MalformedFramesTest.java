@@ -70,7 +70,9 @@ class MalformedFramesTest {
             try {
                 refused += isTaken(frames.get(random.nextInt(frames.size())), frame -> damage(frame, random)) ? 0 : 1;
             } catch (RuntimeException e) {
-                failures.putIfAbsent(Arrays.stream(e.getStackTrace()).limit(6).toList().toString(), "seed " + seed + ": " + e + "\n");
+                failures.putIfAbsent(
+                        Arrays.stream(e.getStackTrace()).limit(6).toList().toString(),
+                        "seed " + seed + ": " + e + "\n");
             }
         }
         assertThat(failures).isEmpty();

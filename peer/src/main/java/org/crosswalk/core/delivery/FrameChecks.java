@@ -55,7 +55,8 @@ final class FrameChecks {
             Message message = Message.decode(body);
             stamp(message.wave());
             require(
-                    !message.is(Message.FIRST) || (link.isLaptop && message.wave().origin() == link.peer),
+                    !message.is(Message.FIRST)
+                            || (link.isLaptop && message.wave().origin() == link.peer),
                     "a commit that this peer does not seal");
             message.rests().forEach(this::stamp);
             message.changes().forEach(this::change);
