@@ -103,6 +103,7 @@ class OverloadTest {
                 submitSheets(10);
                 peers.runFor(1_000);
             }
+            peers.runFor(PROMISED_MS);
             received[half] = bystander.receivedBytes;
         }
         assertThat(far.grades()).isEqualTo(4_000);

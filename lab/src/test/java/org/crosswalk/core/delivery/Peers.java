@@ -93,7 +93,7 @@ final class Peers {
     }
 
     /** One way of a link. */
-    final class Line {
+    static final class Line {
         long bytesPerSecond = Integer.MAX_VALUE;
 
         private final Deque<Ready.Frame> frames = new ArrayDeque<>();

@@ -58,6 +58,7 @@ final class Greetings {
         return new Hello(
                 link.edition,
                 meta.life,
+                meta.run,
                 link.life,
                 meta.clock,
                 link.taken,
@@ -83,7 +84,7 @@ final class Greetings {
             beginLife(link, hello.life(), nowMs);
         }
         link.notePacedTaken(taken);
-        link.presence.greeted(nowMs);
+        link.presence.greeted(nowMs, hello.run() != link.heardRun);
         if (!link.isGreeted) {
             link.window.restartAfter(taken);
             link.isGreeted = true;

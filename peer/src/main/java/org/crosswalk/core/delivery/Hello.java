@@ -17,6 +17,7 @@ import org.crosswalk.value.Tau;
 record Hello(
         Tau edition,
         long life,
+        long run,
         long yourLife,
         long clock,
         long taken,
@@ -35,6 +36,7 @@ record Hello(
                 .octet(KIND)
                 .tau(edition)
                 .number(life)
+                .number(run)
                 .number(yourLife)
                 .number(clock)
                 .number(taken)
@@ -49,6 +51,7 @@ record Hello(
     static Hello read(Decoder in) {
         return new Hello(
                 in.tau(),
+                in.number(),
                 in.number(),
                 in.number(),
                 in.number(),

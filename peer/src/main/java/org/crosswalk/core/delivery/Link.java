@@ -219,13 +219,8 @@ public final class Link implements Neighbour {
     }
 
     /** It is connected and not silent, though it may have a backlog. */
-    public boolean isPresent() {
+    boolean isPresent() {
         return isGreeted && !presence.isSilent();
-    }
-
-    /** When this peer or the neighbour was last busy. The time until then is no fault of the link. */
-    public long lastBusyMs() {
-        return presence.busyAtMs();
     }
 
     @Override

@@ -5,11 +5,12 @@ package org.crosswalk.core.delivery;
  * is queued for it is stuck at once, and the others go on without it. This decides who waits, and never what a read shows.
  *
  * <pre>
- * AWAITED to SILENT   it has neither taken anything nor been busy for 4 s
+ * AWAITED to SILENT   it has neither taken anything nor been busy for 4 s;
+ *                     or it has had no connection for 1 s, and either end was busy before
  * AWAITED to BEHIND   it has had no connection for 1 s; or it recovers;
  *                     or a message has waited for 4 s with both ends idle, so the line is too slow
- * SILENT to AWAITED   it is heard again within 10 s
- * SILENT to BEHIND    it is not, or its connection ends
+ * SILENT to AWAITED   the same process is heard again within 6 s
+ * SILENT to BEHIND    it is heard later, or has restarted
  * BEHIND to AWAITED   it has been sent its whole backlog
  * </pre>
  *
@@ -19,7 +20,7 @@ package org.crosswalk.core.delivery;
 final class Presence {
     private static final long DOWN_MS = 1_000;
     private static final long PATIENCE_MS = 4_000;
-    private static final long FORGIVEN_MS = 10_000;
+    private static final long FORGIVEN_MS = 6_000;
 
     private enum State {
         AWAITED,
@@ -34,6 +35,7 @@ final class Presence {
     /** When it last showed that it works, was lost, or began to be waited for. */
     private long progressMs;
 
+    private long timedOutMs;
     private long busyAtMs = Long.MIN_VALUE;
 
     Presence(Strain own) {
@@ -53,12 +55,15 @@ final class Presence {
     }
 
     /** When either end was last busy. */
-    long busyAtMs() {
+    private long busyAtMs() {
         return Math.max(busyAtMs, own.busyAtMs());
     }
 
-    void greeted(long nowMs) {
+    void greeted(long nowMs, boolean hasRestarted) {
         isConnected = true;
+        if (hasRestarted && state == State.SILENT) {
+            state = State.BEHIND;
+        }
         progressed(nowMs);
     }
 
@@ -68,9 +73,6 @@ final class Presence {
             progressMs = nowMs;
         }
         isConnected = false;
-        if (state == State.SILENT) {
-            state = State.BEHIND;
-        }
     }
 
     /** Something is sent while nothing was awaited. */
@@ -83,7 +85,7 @@ final class Presence {
     void progressed(long nowMs) {
         if (state == State.SILENT) {
             // Its backlog is short. Were it to stay behind, a load that keeps it busy would never let it catch up.
-            state = nowMs < progressMs + PATIENCE_MS + FORGIVEN_MS ? State.AWAITED : State.BEHIND;
+            state = nowMs < timedOutMs + FORGIVEN_MS ? State.AWAITED : State.BEHIND;
             busyAtMs = nowMs;
         }
         progressMs = nowMs;
@@ -108,7 +110,9 @@ final class Presence {
     }
 
     void timedOut(long nowMs) {
-        state = isConnected && !wasHeardLately(nowMs) ? State.SILENT : State.BEHIND;
+        boolean mayBeStrained = isConnected ? !wasHeardLately(nowMs) : busyAtMs() + PATIENCE_MS > progressMs;
+        state = mayBeStrained ? State.SILENT : State.BEHIND;
+        timedOutMs = nowMs;
     }
 
     void fallBehind() {
