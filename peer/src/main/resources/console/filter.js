@@ -41,6 +41,7 @@ function rowHas(network, table, word) {
 /** A number must be equal, since student 43 is not student 4321. Any other value need only contain the word. */
 function cellsHave(table, names, word) {
   const pattern = literal(`%${word.replaceAll(/[!%_]/g, '!$&')}%`);
+  const hasAccents = /\p{Mn}/u.test(word.normalize('NFD'));
   return table.columns.filter(column => names.includes(column.name)).flatMap(column => {
     const cell = quoted(column.name);
     if (isNumeric(column)) return /^-?\d{1,300}([.,]\d{1,300})?(e[-+]?\d\d?)?$/i.test(word) ? `${cell} = ${word.replace(',', '.')}` : [];
@@ -48,6 +49,6 @@ function cellsHave(table, names, word) {
     const isTime = column.type === 'DATE' || column.type === 'TIMESTAMP';
     // Nearly every date has a 1 or a 20 in it, so a date is found from its start: 2025, 2025-06 or 2025-06-30.
     if (isTime) return /^\d{4}(-[\d:.T -]+)?$/.test(word) ? `CAST(${cell} AS TEXT) LIKE '${word.replace(/[ T]/, '_')}%'` : [];
-    return `${cell} ILIKE ${pattern} ESCAPE '!'`;
+    return `${hasAccents ? cell : `unaccent(${cell})`} ILIKE ${pattern} ESCAPE '!'`;
   });
 }

@@ -14,6 +14,15 @@ import org.openqa.selenium.Rectangle;
 @Timeout(240)
 class ConsoleTablesTest extends AtTheOffice {
     @Test
+    void aWordWithoutAccentsFindsThoseWith() {
+        registry.commit("office", "INSERT INTO student (id, name) VALUES (5, 'Émile Müller'), (6, 'Emile Muller')");
+        browser.type("[type=search]", "emile muller\n");
+        browser.awaitText(".note", "Rows 1 to 2 with");
+        browser.type("[type=search]", "müller\n");
+        browser.awaitText(".note", "Rows 1 to 1 with");
+    }
+
+    @Test
     void theFilterFindsNumbersAndWordsAndStillTakesSql() {
         assertFinds("4321", "with “4321”", "4321");
         assertFinds("43", "with “43”", "43");

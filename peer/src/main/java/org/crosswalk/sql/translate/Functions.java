@@ -2,6 +2,7 @@ package org.crosswalk.sql.translate;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.text.Normalizer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosswalk.sql.layout.Cells;
 import org.crosswalk.sql.layout.SqlType;
@@ -28,6 +30,7 @@ import org.crosswalk.value.Values;
 record Functions(Program program) {
     private static final int MAX_REPLACED_CHARS = 1 << 20;
     private static final int MAX_SOUGHT_CHARS = 1000;
+    private static final Pattern ACCENTS = Pattern.compile("\\p{Mn}+");
     private static final int CHARS_OF_A_PIECE = 2000;
 
     Term binary(String sign, Term left, Term right) {
@@ -66,6 +69,7 @@ record Functions(Program program) {
             case "substr/2", "substr/3", "substring/2", "substring/3" ->
                 operator(Operator.SUBSTR, SqlType.TEXT, withFirst(arguments, text(arguments.getFirst())));
             case "replace/3" -> program.strict(name, SqlType.TEXT, texts(arguments), Functions::replace);
+            case "unaccent/1" -> program.strict(name, SqlType.TEXT, texts(arguments), Functions::unaccent);
             case "abs/1" -> operator(Operator.ABS, number(arguments.getFirst()).type(), numbers(arguments));
             case "mod/2" -> binary("%", arguments.getFirst(), arguments.getLast());
             case "round/1", "round/2" -> round(numbers(arguments));
@@ -145,6 +149,14 @@ record Functions(Program program) {
             }
             return new Value.Text(result.toString());
         });
+    }
+
+    /** Marks are taken out first too, since Java takes quadratic time to sort a long run of them. */
+    private static Value unaccent(Value[] text) {
+        String bare = ACCENTS.matcher(Values.plain(text[0])).replaceAll("");
+        String apart =
+                ACCENTS.matcher(Normalizer.normalize(bare, Normalizer.Form.NFD)).replaceAll("");
+        return new Value.Text(Normalizer.normalize(apart, Normalizer.Form.NFC));
     }
 
     private static String piece(String text, int start) {
