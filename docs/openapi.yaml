@@ -520,7 +520,7 @@ components:
                     type: {type: string}
                     not_null: {type: boolean}
                     default: {$ref: "#/components/schemas/Value"}
-                    generated: {enum: [identity, identity_always, uuid]}
+                    generated: {enum: [identity, identity_always, uuid, now, today]}
         peers: {$ref: "#/components/schemas/Names"}
         apis: {type: object, description: Each peer's address., additionalProperties: {type: string}}
         mappings:

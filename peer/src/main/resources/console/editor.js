@@ -6,7 +6,7 @@ import {button, form, html, ignoreSecondPress, list, note, problem} from './dom.
 import {field} from './field.js';
 import {announce} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
-import {pick} from './schema.js';
+import {isByClock, pick} from './schema.js';
 import {isOneOf} from './sql.js';
 import {leftBy} from './undo.js';
 import {differences, showCells} from './values.js';
@@ -25,7 +25,7 @@ const consent = () => html('label', {class: 'consent'}, html('input', {type: 'ch
 /** `row` is as the user saw it, or null for a new one. `done` gets the answer to the commit, with the row that it has `left` and whether it `isFinal`. */
 export function editRow(network, table, row, done) {
   const key = row && pick(row, table.key);
-  const made = row ? [] : table.columns.filter(column => column.generated);
+  const made = row ? [] : table.columns.filter(column => column.generated && !isByClock(column));
   const fields = table.columns.filter(column => !made.includes(column)).map(column => field(column, row?.[column.name]));
   const subject = html('span', {}, key && showCells(key));
   const outcome = html('div');

@@ -1,6 +1,7 @@
 // One column's field in the editor.
 import {count, html} from './dom.js';
 import {isNumber, rounded, scaleOf} from './numbers.js';
+import {isByClock} from './schema.js';
 import {isPlaceholder, parse, show, splitAtBlanks, text} from './values.js';
 
 const HINTS = {DATE: '2025-06-30', TIMESTAMP: '2025-06-30T14:05:00'};
@@ -15,7 +16,7 @@ export function field(column, value) {
     ? html('select', {name: column.name}, ['', 'true', 'false'].map(option => html('option', {}, option)))
     : html(isText ? 'textarea' : 'input',
       {name: column.name, rows: isText && 1, autocomplete: 'off', readonly: column.generated === 'identity_always', onkeydown: onEnter});
-  const meanings = [value === undefined && column.default !== null && DEFAULT, NULL, isText && EMPTY].filter(Boolean);
+  const meanings = [value === undefined && (column.default !== null || isByClock(column)) && DEFAULT, NULL, isText && EMPTY].filter(Boolean);
   const meaning = html('select', {class: 'meaning', 'aria-label': `An empty ${column.name} is`}, meanings.map(words => html('option', {}, words)));
   const warning = html('div', {class: 'warning'});
   const state = () => JSON.stringify([input.value, input.value ? '' : meaning.value]);
@@ -80,6 +81,7 @@ const spell = value => value == null || isPlaceholder(value) ? '' : text(value);
 function hint(column, value) {
   if (isPlaceholder(value)) return 'not known yet';
   if (value === undefined && column.default !== null) return text(column.default);
+  if (value === undefined && isByClock(column)) return column.generated;
   return column.type in HINTS ? `such as ${HINTS[column.type]}` : '';
 }
 

@@ -11,4 +11,7 @@ export const uniqueColumns = table => [...new Set(table.uniques.flat())].filter(
 export const ownKeyColumns = table =>
   table.key.filter(name => !table.foreign_keys.some(reference => reference.columns.includes(name)));
 
+/** Whether its default is the time of the insert. */
+export const isByClock = column => ['now', 'today'].includes(column.generated);
+
 export const pick = (row, names) => Object.fromEntries(names.map(name => [name, row[name]]));

@@ -55,7 +55,7 @@ final class ColumnReader {
     private static Mistake notConstant(DefinitionParser.ValueContext tree, String column) {
         return new Mistake(
                 tree,
-                "the DEFAULT of column " + column + " must be a constant, and " + Words.excerpt(tree)
-                        + " is not: peers that computed different values could not converge");
+                "the DEFAULT of column " + column + " must be a constant, a generated id, now() or CURRENT_DATE, and "
+                        + Words.excerpt(tree) + " is not");
     }
 }

@@ -22,9 +22,7 @@ public record Laptop(String name, Peer campus, String api, Map<String, String> f
 
     /** The files to write, which have been checked together with the others. */
     public Map<String, String> files(Sources sources) {
-        if (!NetworkReader.PEER_NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("a peer's name must match " + NetworkReader.PEER_NAME);
-        }
+        NetworkReader.requirePeerName(name);
         if (campus.link() == null) {
             throw new IllegalArgumentException(campus.name() + " has no link address, so a laptop could not reach it");
         }
@@ -40,7 +38,7 @@ public record Laptop(String name, Peer campus, String api, Map<String, String> f
                 accept_deletes = ["%1$s"]
                 """.formatted(campus.name(), api));
         files.put("mappings/laptops/" + name + ".map", new LaptopMappings(campus, name, filters).text());
-        if (files.keySet().stream().anyMatch(sources.files()::containsKey)) {
+        if (files.keySet().stream().anyMatch(file -> sources.files().containsKey(file))) {
             throw new IllegalArgumentException("the network has files for " + name + " already; choose another name");
         }
         if (mayDelete) {

@@ -25,7 +25,7 @@ import org.crosswalk.network.Peer;
 
 /** Reads and checks a whole network: schemas, then peer.toml files, then mappings. */
 public final class NetworkReader {
-    static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
+    private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
     private final Set<String> files = new TreeSet<>();
     private final UnaryOperator<String> contents;
@@ -49,15 +49,20 @@ public final class NetworkReader {
      * @throws DefinitionException with every problem that it has
      */
     public static Network read(Path folder) {
-        return read(folder, false);
+        return read(folder, false, _ -> {});
     }
 
     /** As {@link #read(Path)}, but refuses sizes of types that would not be kept, and hosts that clients cannot call. A definition in force may have those. */
     public static Network readProposal(Path folder) {
-        return read(folder, true);
+        return readProposal(folder, _ -> {});
     }
 
-    private static Network read(Path folder, boolean isProposal) {
+    /** The same, and tells what the peers leave out of their PostgreSQL schemas. */
+    public static Network readProposal(Path folder, Consumer<Problem> omitted) {
+        return read(folder, true, omitted);
+    }
+
+    private static Network read(Path folder, boolean isProposal, Consumer<Problem> omitted) {
         Problems problems = new Problems();
         if (!Files.isDirectory(folder)) {
             problems.in(folder.toString()).add(new Mistake(1, "there is no such folder"));
@@ -68,7 +73,7 @@ public final class NetworkReader {
         for (String subfolder : List.of("peers", "mappings")) {
             problems.in(subfolder).attempt(() -> files.addAll(disk.list(subfolder)));
         }
-        return new NetworkReader(files, disk::read, problems, isProposal).network();
+        return new NetworkReader(files, disk::read, problems, isProposal).network(omitted);
     }
 
     /**
@@ -77,11 +82,22 @@ public final class NetworkReader {
      * @throws DefinitionException with every problem that it has
      */
     public static Network read(Map<String, String> filesByRelativePath) {
-        UnaryOperator<String> contents = file -> Objects.requireNonNull(filesByRelativePath.get(file));
-        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems(), false).network();
+        return read(filesByRelativePath, _ -> {});
     }
 
-    private Network network() {
+    /** The same, and tells what the peers leave out of their PostgreSQL schemas. */
+    public static Network read(Map<String, String> filesByRelativePath, Consumer<Problem> omitted) {
+        UnaryOperator<String> contents = file -> Objects.requireNonNull(filesByRelativePath.get(file));
+        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems(), false).network(omitted);
+    }
+
+    public static void requirePeerName(String name) {
+        if (!PEER_NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("a peer's name must match " + PEER_NAME);
+        }
+    }
+
+    private Network network(Consumer<Problem> omitted) {
         Map<String, Schema> schemas = schemas(peerNames());
         SortedMap<String, Peer> peers = new TreeMap<>();
         PeerReader reader = new PeerReader(schemas.keySet(), isProposal);
@@ -94,6 +110,7 @@ public final class NetworkReader {
         });
         List<Mapping> mappings = mappings(schemas);
         problems.throwIfAny();
+        problems.omissions().forEach(omitted);
         return new Network(Collections.unmodifiableSortedMap(peers), mappings);
     }
 

@@ -3,7 +3,7 @@ package org.crosswalk.definition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One mistake in a network folder.
+ * One mistake in a network folder, or one thing that a peer leaves out of a dump.
  *
  * @param file relative to the folder
  * @param line from 1; a mistake in a file as a whole is on line 1

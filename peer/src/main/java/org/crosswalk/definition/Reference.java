@@ -8,8 +8,8 @@ import org.crosswalk.definition.syntax.DefinitionParser;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Table.Action;
 
-/** A foreign key as it was written, before its parent table is known. */
-record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree) {
+/** A foreign key as it was written, before its parent table is known. A mistake in it goes to its {@code problems}. */
+record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree, Problems problems) {
     /** Gives nothing if it relies on the parent's primary key, and the lack of that has been reported. */
     void resolve(TableDraft childDraft, TableDraft parentDraft, Consumer<Table.ForeignKey> result) {
         Table child = childDraft.build(List.of());

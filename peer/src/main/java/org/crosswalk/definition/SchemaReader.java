@@ -17,6 +17,7 @@ import org.crosswalk.network.Table;
 /** Reads one schema.sql. Statements may come in any order, so it takes columns, then rules, then references. */
 final class SchemaReader {
     private final Problems problems;
+    private final Dump dump = new Dump();
     private final Map<String, TableDraft> drafts = new LinkedHashMap<>();
     private final Set<String> unreadable = new HashSet<>();
     private final List<DefinitionParser.AlterTableContext> alterations = new ArrayList<>();
@@ -31,13 +32,17 @@ final class SchemaReader {
         SchemaReader reader = new SchemaReader(problems);
         int before = problems.count();
         statements.ofSchema(text, problems, statement -> reader.statement(statement, parser));
+        reader.dump.drafts(statements, parser, problems).forEach(draft -> problems.attempt(() -> reader.add(draft)));
         if (reader.drafts.isEmpty() && problems.count() == before) {
-            problems.add(new Mistake(1, "the schema has no CREATE TABLE statement"));
+            problems.add(new Mistake(1, "the schema has no CREATE TABLE statement with a PRIMARY KEY"));
         }
         return reader.finish();
     }
 
     private void statement(List<Token> statement, StatementParser parser) {
+        if (dump.takes(statement)) {
+            return;
+        }
         DefinitionParser.SchemaStatementContext tree;
         try {
             tree = parser.parse(statement, DefinitionParser::schemaStatement);
@@ -58,16 +63,25 @@ final class SchemaReader {
 
     private void createTable(DefinitionParser.CreateTableContext tree) {
         TableDraft draft = new TableDraft(Words.name(tree.name()), Words.line(tree), problems);
+        add(draft);
+        tree.tableElement()
+                .forEach(element -> draft.add(element.columnDefinition(), element.tableConstraint(), problems));
+    }
+
+    private void add(TableDraft draft) {
         TableDraft earlier = drafts.putIfAbsent(draft.name(), draft);
         if (earlier != null) {
-            throw new Mistake(tree, "duplicate table " + draft.name() + ", first defined on line " + earlier.line());
+            throw new Mistake(
+                    draft.line(), "duplicate table " + draft.name() + ", first defined on line " + earlier.line());
         }
-        tree.tableElement().forEach(element -> draft.add(element.columnDefinition(), element.tableConstraint()));
     }
 
     private Schema finish() {
         for (DefinitionParser.AlterTableContext tree : alterations) {
-            withTable(tree.name(), draft -> draft.add(tree.columnDefinition(), tree.tableConstraint()));
+            withTable(
+                    tree.name(),
+                    problems,
+                    draft -> draft.add(tree.columnDefinition(), tree.tableConstraint(), problems));
         }
         for (TableDraft draft : List.copyOf(drafts.values())) {
             if (draft.hasAllColumns()) {
@@ -77,12 +91,15 @@ final class SchemaReader {
                 drafts.remove(draft.name());
             }
         }
-        indexes.forEach(tree -> withTable(tree.table, draft -> index(tree, draft)));
+        indexes.forEach(tree -> withTable(tree.table, problems, draft -> index(tree, draft)));
         SequencedMap<String, Table> tables = new LinkedHashMap<>();
         for (TableDraft draft : drafts.values()) {
             List<Table.ForeignKey> foreignKeys = new ArrayList<>();
             for (Reference reference : draft.references()) {
-                withTable(reference.tree().name(), parent -> reference.resolve(draft, parent, foreignKeys::add));
+                withTable(
+                        reference.tree().name(),
+                        reference.problems(),
+                        parent -> reference.resolve(draft, parent, foreignKeys::add));
             }
             tables.put(draft.name(), draft.build(foreignKeys));
         }
@@ -99,8 +116,8 @@ final class SchemaReader {
         draft.addIndex(draft.positions(tree.columnList()), tree.UNIQUE() != null);
     }
 
-    private void withTable(DefinitionParser.NameContext table, Consumer<TableDraft> step) {
-        problems.attempt(() -> {
+    private void withTable(DefinitionParser.NameContext table, Problems mistakes, Consumer<TableDraft> step) {
+        mistakes.attempt(() -> {
             String name = Words.name(table);
             TableDraft draft = drafts.get(name);
             if (draft != null) {

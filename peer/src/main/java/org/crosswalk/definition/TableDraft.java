@@ -37,21 +37,23 @@ final class TableDraft {
         this.problems = problems;
     }
 
-    /** One of the two is given. */
+    /** One of the two is given. A mistake in a default or a rule goes to {@code details}. */
     void add(
             DefinitionParser.@Nullable ColumnDefinitionContext column,
-            DefinitionParser.@Nullable TableConstraintContext constraint) {
+            DefinitionParser.@Nullable TableConstraintContext constraint,
+            Problems details) {
         if (column != null) {
-            hasAllColumns &= problems.attempt(() -> addColumn(column));
+            hasAllColumns &= problems.attempt(() -> addColumn(column, details));
         } else if (constraint != null) {
             keyDeclared |= constraint.PRIMARY() != null;
-            rules.add(() ->
-                    rule(constraint, constraint.columnList() == null ? List.of() : positions(constraint.columnList())));
+            DefinitionParser.ColumnListContext list = constraint.columnList();
+            rules.add(
+                    () -> details.attempt(() -> rule(constraint, list == null ? List.of() : positions(list), details)));
         }
     }
 
-    private void addColumn(DefinitionParser.ColumnDefinitionContext tree) {
-        Table.Column column = ColumnReader.read(tree, problems);
+    private void addColumn(DefinitionParser.ColumnDefinitionContext tree, Problems details) {
+        Table.Column column = ColumnReader.read(tree, details);
         if (names().contains(column.name())) {
             throw new Mistake(tree, "duplicate column " + column.name() + " in table " + name);
         }
@@ -60,10 +62,10 @@ final class TableDraft {
         }
         List<Integer> position = List.of(columns.size());
         columns.add(column);
-        problems.attempt(() -> setGenerator(position.getFirst(), Generators.of(tree, column)));
+        details.attempt(() -> setGenerator(position.getFirst(), Generators.of(tree, column)));
         for (DefinitionParser.ColumnConstraintContext constraint : tree.columnConstraint()) {
             keyDeclared |= constraint.PRIMARY() != null;
-            rules.add(() -> rule(constraint, position));
+            rules.add(() -> details.attempt(() -> rule(constraint, position, details)));
         }
     }
 
@@ -71,7 +73,7 @@ final class TableDraft {
         if (generator != null) {
             generators.put(position, generator);
         }
-        if (generator != null && generator != Table.Generator.UUID) {
+        if (generator != null && generator.isInteger()) {
             forbidNull(position);
         }
     }
@@ -82,14 +84,14 @@ final class TableDraft {
     }
 
     void readRules() {
-        rules.forEach(problems::attempt);
+        rules.forEach(Runnable::run);
         if (!keyDeclared) {
             problems.add(new Mistake(line, "table " + name + " has no PRIMARY KEY; every table needs one"));
         }
     }
 
     /** A rule is written alike after a column and by itself, but for how it names its columns. */
-    private void rule(ParserRuleContext tree, List<Integer> positions) {
+    private void rule(ParserRuleContext tree, List<Integer> positions, Problems details) {
         var check = tree.getRuleContext(DefinitionParser.CheckContext.class, 0);
         var reference = tree.getRuleContext(DefinitionParser.ReferencesContext.class, 0);
         if (check != null) {
@@ -97,7 +99,7 @@ final class TableDraft {
                     new ExpressionReader(this::column).read(check.expression()).expect(Kind.BOOLEAN);
             checks.add(new Table.Check(condition, Words.source(check.expression())));
         } else if (reference != null) {
-            references.add(new Reference(positions, reference));
+            references.add(new Reference(positions, reference, details));
         } else if (tree.getToken(DefinitionParser.UNIQUE, 0) != null) {
             uniques.add(positions);
         } else if (tree.getToken(DefinitionParser.PRIMARY, 0) != null) {

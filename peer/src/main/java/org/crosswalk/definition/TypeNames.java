@@ -37,22 +37,29 @@ final class TypeNames {
     }
 
     static Kind kind(Token word) {
-        String name = word.getText().toUpperCase(Locale.ROOT);
-        Kind kind = KINDS.get(name);
+        return kind(word.getText(), word.getLine());
+    }
+
+    static Kind kind(String name, int line) {
+        Kind kind = KINDS.get(name.toUpperCase(Locale.ROOT));
         if (kind == null) {
-            throw Mistake.unknown(word.getLine(), "type", word.getText(), "", KINDS.keySet());
+            throw Mistake.unknown(line, "type", name, "", KINDS.keySet());
         }
         return kind;
     }
 
-    static boolean isSerial(TypeNameContext name) {
-        return SERIALS.contains(name.getStart().getText().toUpperCase(Locale.ROOT));
+    static boolean isSerial(String name) {
+        return SERIALS.contains(name.toUpperCase(Locale.ROOT));
+    }
+
+    static boolean isFixedText(String name) {
+        return FIXED_TEXTS.contains(name.toUpperCase(Locale.ROOT));
     }
 
     /** Fails for a name by which SQL would cut or round values that its {@link #type} keeps whole. */
     static void requireKeptSize(TypeNameContext name) {
         String word = name.getStart().getText().toUpperCase(Locale.ROOT);
-        if (name.size == null && name.VARYING() == null && FIXED_TEXTS.contains(word)) {
+        if (name.size == null && name.VARYING() == null && isFixedText(word)) {
             throw new Mistake(name, Words.source(name) + " needs a length, as in CHAR(1); write TEXT for no limit");
         }
         if (KINDS.get(word) == Kind.TIMESTAMP

@@ -41,21 +41,32 @@ final class Words {
         return text.substring(1, text.length() - 1).replace(quote + quote, quote);
     }
 
+    static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
     static int line(ParserRuleContext where) {
         return where.getStart().getLine();
     }
 
     /** The text of a clause, on one line. */
     static String source(ParserRuleContext clause) {
-        Interval span =
-                Interval.of(clause.getStart().getStartIndex(), clause.getStop().getStopIndex());
-        return clause.getStart().getInputStream().getText(span).replaceAll("\\s+", " ");
+        return source(clause.getStart(), clause.getStop());
+    }
+
+    private static String source(Token first, Token last) {
+        Interval span = Interval.of(first.getStartIndex(), last.getStopIndex());
+        return first.getInputStream().getText(span).replaceAll("\\s+", " ");
     }
 
     /** The start of a clause, for a message. */
     static String excerpt(ParserRuleContext clause) {
-        String text = source(clause);
-        return text.length() > 80 ? text.substring(0, 80) + "..." : text;
+        return excerpt(clause.getStart(), clause.getStop(), 80);
+    }
+
+    static String excerpt(Token first, Token last, int length) {
+        String text = source(first, last);
+        return text.length() > length ? text.substring(0, length) + "..." : text;
     }
 
     static Value literal(Token token) {

@@ -2,10 +2,13 @@ package org.crosswalk.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Peer;
@@ -63,10 +66,21 @@ final class CommitEndpoint implements Route.Endpoint {
     private CompletableFuture<Outcome> outcome(Transaction transaction) {
         ApiError refusal = transaction.refusal();
         return refusal == null
-                ? keeper.submit(transaction.id(), transaction.edits())
+                ? keeper.submit(transaction.id(), withArrival(transaction.edits()))
                 : Readiness.instance(keeper)
                         .read(engine -> engine.answerTo(transaction.id(), transaction.edits()))
                         .thenApply(earlier -> earlier.orElseThrow(() -> refusal));
+    }
+
+    /** The engine reads no clock, so a request that may need the time brings it along. */
+    private static List<Edit> withArrival(List<Edit> edits) {
+        boolean needsTime = edits.stream()
+                .anyMatch(edit -> edit instanceof Edit.OfRow ofRow
+                        && ofRow.table().generators().values().stream().anyMatch(Table.Generator::isClock));
+        return needsTime
+                ? Stream.concat(edits.stream(), Stream.of(new Edit.Arrival(LocalDateTime.now(ZoneOffset.UTC))))
+                        .toList()
+                : edits;
     }
 
     private static void writeGenerated(JsonGenerator out, List<Outcome.Generated> generated, List<Edit> edits)

@@ -3,6 +3,10 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.client.RemoteTables;
 import org.crosswalk.driver.Keeper;
@@ -20,9 +24,7 @@ record IdsEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) throws IOException {
-        Order order = read(request.body());
-        return Readiness.instance(keeper)
-                .read(engine -> engine.reserveIds(order.table(), order.column(), order.count()))
+        return reserve(read(request.body()))
                 .thenApply(ids -> Reply.json(200, out -> {
                     out.writeStartObject();
                     out.writeArrayFieldStart("ids");
@@ -32,6 +34,15 @@ record IdsEndpoint(Peer peer, Keeper keeper) implements Route.Endpoint {
                     out.writeEndArray();
                     out.writeEndObject();
                 }));
+    }
+
+    private CompletableFuture<List<Value>> reserve(Order order) {
+        if (order.table().isByClock(order.column())) {
+            Value time = order.table().timeFor(order.column(), LocalDateTime.now(ZoneOffset.UTC));
+            return CompletableFuture.completedFuture(Collections.nCopies(order.count(), time));
+        }
+        return Readiness.instance(keeper)
+                .read(engine -> engine.reserveIds(order.table(), order.column(), order.count()));
     }
 
     private Order read(byte[] body) throws IOException {

@@ -1,5 +1,6 @@
 package org.crosswalk.network;
 
+import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the primary key, whose columns are all NOT NULL
  * @param uniques UNIQUE rules and unique indexes, other than the primary key
  * @param indexes the other indexes that the schema declares, which serve queries only
- * @param generators the columns that get an id from the peer when an insert leaves them out
+ * @param generators the columns that get an id or the time from the peer when an insert leaves them out
  */
 public record Table(
         String name,
@@ -35,7 +36,19 @@ public record Table(
         IDENTITY,
         /** An integer, and an insert that gives one must say that it means to. */
         IDENTITY_ALWAYS,
-        UUID
+        UUID,
+        /** The time at which the peer got the insert. */
+        NOW,
+        /** The day of that time, in UTC. */
+        TODAY;
+
+        public boolean isInteger() {
+            return this == IDENTITY || this == IDENTITY_ALWAYS;
+        }
+
+        public boolean isClock() {
+            return this == NOW || this == TODAY;
+        }
     }
 
     /** A column without a DEFAULT has NULL as its default. */
@@ -82,6 +95,18 @@ public record Table(
     public boolean isFilledIn(int column) {
         return generators.containsKey(column)
                 || columns.get(column).defaultValue().isReal();
+    }
+
+    public boolean isByClock(int column) {
+        Generator generator = generators.get(column);
+        return generator != null && generator.isClock();
+    }
+
+    /** What a column that {@link #isByClock} gets at this time, which is in UTC. */
+    public Value timeFor(int column, LocalDateTime now) {
+        Type type = columns.get(column).type();
+        boolean isDay = generators.get(column) == Generator.TODAY || type.kind() == Type.Kind.DATE;
+        return type.fit(isDay ? new Value.Date(now.toLocalDate()) : new Value.Timestamp(now));
     }
 
     /** The columns of an inserted row that are to get an id. A NULL asks for one where it could not stay. */

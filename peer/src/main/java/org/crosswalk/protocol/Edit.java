@@ -1,5 +1,6 @@
 package org.crosswalk.protocol;
 
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.network.Table;
@@ -23,7 +24,7 @@ public sealed interface Edit {
 
     record Update(Table table, List<Value> key, Map<Integer, Value> cells) implements OfRow {}
 
-    /** @param isOnlyExpected whether the transaction is refused if an action reaches a row that no {@link Expect} names */
+    /** If it {@code isOnlyExpected}, the transaction is refused if an action reaches a row that no {@link Expect} names. */
     record Delete(Table table, List<Value> key, boolean isOnlyExpected) implements OfRow {
         public Delete(Table table, List<Value> key) {
             this(table, key, false);
@@ -36,6 +37,12 @@ public sealed interface Edit {
      * @param cells null if the row is to be absent
      */
     record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) implements Edit {}
+
+    /**
+     * Changes nothing, and comes last: the time in UTC at which the peer got the request, for columns whose default is the time. No
+     * client sends it, and it is no part of what a repeat must have in common with its request.
+     */
+    record Arrival(LocalDateTime time) implements Edit {}
 
     /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
     record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}

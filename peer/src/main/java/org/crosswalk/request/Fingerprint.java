@@ -46,6 +46,7 @@ final class Fingerprint {
                         .text(transaction)
                         .text(table == null ? "" : table.name())
                         .values(table == null ? key : fitted(table, key));
+            case Edit.Arrival _ -> out;
         };
     }
 

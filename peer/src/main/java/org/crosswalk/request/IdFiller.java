@@ -2,6 +2,7 @@ package org.crosswalk.request;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +12,18 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** Gives the new rows of one transaction the ids that they lack. */
+/** Gives the new rows of one transaction the ids and times that they lack. */
 final class IdFiller {
     private final IdMaker ids;
+    private final @Nullable LocalDateTime now;
     private final Batch batch;
     private final List<Outcome.Generated> generated = new ArrayList<>();
 
-    IdFiller(IdMaker ids, Batch batch) {
+    IdFiller(IdMaker ids, @Nullable LocalDateTime now, Batch batch) {
         this.ids = ids;
+        this.now = now;
         this.batch = batch;
     }
 
@@ -41,15 +45,22 @@ final class IdFiller {
 
     private Map<Integer, Value> newRow(int place, Table table, Map<Integer, Value> given, VisibleRows rows) {
         List<Integer> lacking = table.lackingIds(given);
-        boolean makesKey = lacking.stream().anyMatch(table.key()::contains);
+        boolean makesKey =
+                lacking.stream().anyMatch(column -> table.key().contains(column) && !table.isByClock(column));
         Map<Integer, Value> cells = new TreeMap<>(given);
         // Somebody may have entered this peer's next id by hand.
         do {
-            lacking.forEach(column -> cells.put(column, ids.next(table, column, batch)));
+            lacking.forEach(column -> cells.put(column, next(table, column)));
         } while (makesKey && isPresent(table, cells, rows));
         lacking.forEach(
                 column -> generated.add(new Outcome.Generated(place, column, requireNonNull(cells.get(column)))));
         return cells;
+    }
+
+    private Value next(Table table, int column) {
+        return table.isByClock(column)
+                ? table.timeFor(column, requireNonNull(now, "the request lacks its arrival"))
+                : ids.next(table, column, batch);
     }
 
     private static boolean isPresent(Table table, Map<Integer, Value> cells, VisibleRows rows) {

@@ -1,5 +1,6 @@
 package org.crosswalk.request;
 
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.protocol.Edit;
@@ -26,7 +27,11 @@ public sealed interface Intake {
 
         /** Its edits without the expectations, and without the ids that they lack. */
         public List<Edit> changes() {
-            return edits.stream().filter(edit -> !(edit instanceof Edit.Expect)).toList();
+            return edits.stream().filter(Accepted::isChange).toList();
+        }
+
+        private static boolean isChange(Edit edit) {
+            return !(edit instanceof Edit.Expect || edit instanceof Edit.Arrival);
         }
 
         public List<Edit.Expect> expects() {
@@ -39,7 +44,7 @@ public sealed interface Intake {
         /** Hands over each change with its ids, which depend on the rows as the ones before it have left them. */
         public void forEachChange(VisibleRows rows, Consumer<Edit> run) {
             for (int place = 0; place < edits.size(); place++) {
-                if (!(edits.get(place) instanceof Edit.Expect)) {
+                if (isChange(edits.get(place))) {
                     run.accept(filler.fill(place, edits.get(place), rows));
                 }
             }
@@ -62,6 +67,7 @@ public sealed interface Intake {
     static Intake of(
             @Nullable String id, List<Edit> edits, VisibleRows rows, VisibleRows heirs, IdMaker ids, Batch batch) {
         Outcome.Refused stale = Expectations.check(edits, rows, heirs);
-        return stale != null ? new Refused(stale) : new Accepted(id, edits, new IdFiller(ids, batch));
+        LocalDateTime now = !edits.isEmpty() && edits.getLast() instanceof Edit.Arrival(var time) ? time : null;
+        return stale != null ? new Refused(stale) : new Accepted(id, edits, new IdFiller(ids, now, batch));
     }
 }

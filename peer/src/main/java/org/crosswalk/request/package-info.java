@@ -1,4 +1,4 @@
-/** What happens to a client's request before its edits run: a repeat is answered, expectations are checked, ids are made. */
+/** What happens to a client's request before its edits run: a repeat is answered, expectations are checked, ids and times are filled in. */
 @NullMarked
 package org.crosswalk.request;
 

@@ -126,6 +126,18 @@ class ConsoleOutcomesTest extends AtTheOffice {
     }
 
     @Test
+    void aNewRowGetsTheTimeUnlessOneIsTyped() {
+        browser.click("visit");
+        browser.awaitText("h1", "visit");
+        browser.click("Add a row");
+        browser.type("[name=day]", "2001-02-03");
+        browser.type("[name=id]", "1\n");
+        browser.awaitMatch("tr", "^1\\d{4}-.*T.*2001-02-03");
+        browser.click("Undo");
+        browser.awaitText(".note", "No rows");
+    }
+
+    @Test
     void aKeyThatNoAddressHasRoomForIsShownAndExplained() {
         registry.commit("office", "INSERT INTO sample (name) VALUES ('" + "é".repeat(40_000) + "')");
         browser.click("sample");

@@ -72,6 +72,10 @@ class SchemaReaderTest {
             uuid default gen_random_uuid() not null => UUID
             char(36) not null default (UUID()) => UUID
             text default uuid_generate_v4()::text not null => UUID
+            timestamp not null default now() => NOW
+            timestamptz default CURRENT_TIMESTAMP not null => NOW
+            date not null default current_date => TODAY
+            timestamp not null default (now()::date) => TODAY
             """)
     void readsEachSpellingOfAGeneratedId(String spelling, Table.Generator generator) {
         Table table = Sample.withWest("CREATE TABLE t (identity INT PRIMARY KEY, generated " + spelling + ");")
@@ -102,8 +106,9 @@ class SchemaReaderTest {
             a text primary key collate nocase => collate is not supported
             a decimal(2,3) primary key => must be 0 to 2
             a varchar(0) primary key => must be 1 to
-            a date primary key default current_date => must be a constant
-            a timestamp primary key default now() => must be a constant
+            a text primary key default current_user => must be a constant
+            a real primary key default random() => must be a constant
+            a text primary key default now() => must be a DATE or a TIMESTAMP
             a int primary key default '1.5' => not a whole number
             a varchar(2) primary key default 'abc' => too many for VARCHAR(2)
             a int primary key check (a + 1) => a condition is needed

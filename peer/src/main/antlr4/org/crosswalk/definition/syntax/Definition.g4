@@ -158,6 +158,11 @@ STRING : '\'' (~'\'' | '\'\'')* '\'' ;
 WORD options { caseInsensitive = false; } : [\p{L}_] [\p{L}\p{M}\p{N}_$]* ;
 QUOTED : '"' (~["\r\n] | '""')+ '"' | '`' ~[`\r\n]+ '`' | '[' ~[\]\r\n]+ ']' ;
 
+// Only in what pg_dump writes, which is read without this grammar's rules.
+ARRAY_START : 'ARRAY[' ;
+DOLLAR_QUOTE options { caseInsensitive = false; } : '$' ([\p{L}_] [\p{L}\p{N}_]*)? '$' ;
+PSQL_LINE : '\\' ('RESTRICT' | 'UNRESTRICT' | 'CONNECT' | 'ENCODING') ' ' ~[\r\n]* ;
+
 COMMENT : ('--' ~[\r\n]* | '/*' .*? '*/') -> skip ;
 SPACE : [ \t\r\n\f\u00A0\uFEFF]+ -> skip ;
 OPEN_COMMENT : '/*' ;
