@@ -2,11 +2,13 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.crosswalk.definition.Cycles;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.definition.Problem;
 import org.crosswalk.definition.Warnings;
 import org.crosswalk.network.Network;
 import picocli.CommandLine.Command;
@@ -32,8 +34,9 @@ final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Network network;
+        List<Problem> omissions = new ArrayList<>();
         try {
-            network = NetworkReader.readProposal(folder);
+            network = NetworkReader.readProposal(folder, omissions::add);
         } catch (DefinitionException e) {
             PrintWriter err = spec.commandLine().getErr();
             e.problems().forEach(err::println);
@@ -43,9 +46,18 @@ final class CheckCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         out.println(folder + " is valid: " + count(network.peers().size(), "peer") + ", "
                 + count(network.mappings().size(), "mapping") + ".");
+        listOmissions(out, omissions);
         list(out, Warnings.of(network), "warning", "");
         list(out, Cycles.of(network), "cycle", " on which the chase may be stopped");
         return 0;
+    }
+
+    /** All of them, since any may be a rule that its campus relies on. */
+    static void listOmissions(PrintWriter out, List<Problem> omissions) {
+        if (!omissions.isEmpty()) {
+            out.println("Left out of PostgreSQL's schema:");
+            omissions.forEach(omission -> Columns.line("  " + omission, out));
+        }
     }
 
     private void list(PrintWriter out, List<?> findings, String thing, String description) {
@@ -60,7 +72,7 @@ final class CheckCommand implements Callable<Integer> {
         }
     }
 
-    private static String count(int number, String thing) {
+    static String count(int number, String thing) {
         return number + " " + thing + (number == 1 ? "" : "s");
     }
 }

@@ -20,6 +20,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
+            InitCommand.class,
             CheckCommand.class,
             PeerCommand.class,
             UpCommand.class,
