@@ -59,6 +59,7 @@ final class Core implements Delivery.Taker {
     final Holds holds;
     final Delivery delivery;
     final Gate gate;
+    final Budget budget;
     final Jobs jobs;
     final Recovery recovery;
     final IdBlocks idBlocks;
@@ -87,6 +88,7 @@ final class Core implements Delivery.Taker {
         holds = new Holds(plan, batch, meta, rows, visibility, steps);
         delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), this);
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
+        budget = new Budget(replay);
         jobs = new Jobs(this);
         recovery = new Recovery(this);
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
@@ -284,7 +286,7 @@ final class Core implements Delivery.Taker {
     public void resend(Link link) {
         recovery.willResend(link);
         link.resentAt = replay.nextSerial();
-        jobs.fire(new Firing(replay, false, link.peer), null, Message.REPAIR, Tau.NONE, 0);
+        jobs.resend(link, link.resentAt);
     }
 
     void show() {

@@ -10,12 +10,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.core.admission.waiting.Arrival;
-import org.crosswalk.core.delivery.Horizon;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Rewrites;
+import org.crosswalk.core.replay.Bounds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Slice;
 import org.crosswalk.value.Tau;
 
 /**
@@ -133,18 +134,19 @@ final class OpenWaves {
             arrival.main().uncover(core.visibility, core.batch);
         }
         // Nothing is sent meanwhile, so what a recursion puts off need not wait for a lull.
-        for (Firing next = firing; next != null; next = next.putOff) {
-            speak(next, wave);
+        for (Firing next = firing; next != null; ) {
+            next = speak(next, wave).afterLull();
         }
     }
 
-    private void speak(Firing firing, Tau wave) {
-        firing.run(Integer.MAX_VALUE, Horizon.NONE);
-        firing.output.forEach((peer, output) -> {
-            core.jobs.keepRewrites(core.delivery.link(peer), firing, 0, wave, output);
+    private Slice speak(Firing firing, Tau wave) {
+        Slice slice = firing.run(Integer.MAX_VALUE, Bounds.NONE);
+        slice.changes().forEach((peer, output) -> {
+            core.jobs.keepRewrites(core.delivery.link(peer), slice, 0, wave, output);
             Map<Change, Integer> counts = unsent.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
             output.forEach(change ->
                     counts.merge(change, change.count, (some, more) -> some + more == 0 ? null : some + more));
         });
+        return slice;
     }
 }

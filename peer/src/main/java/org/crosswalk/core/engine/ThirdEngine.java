@@ -45,6 +45,7 @@ public final class ThirdEngine implements Engine {
 
     private static final int EDITS_PER_TURN = 1_000;
     private static final int CHANGES_PER_TURN = 3_000;
+    private static final int CHANGES_AT_ONCE = 500;
 
     private final Plan plan;
     private final Identity identity;
@@ -157,14 +158,14 @@ public final class ThirdEngine implements Engine {
             }
         }
         core.meta.isOffline = isOffline;
-        isBusy = core.recovery.takesMessages() && core.delivery.take(CHANGES_PER_TURN);
-        core.applyTaken();
+        isBusy = takeMessages();
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.delivery.settle();
         core.show();
         List<Ready.Answer> answers = new ArrayList<>();
-        for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN; ) {
+        core.budget.renew();
+        for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN && !core.budget.isSpent(); ) {
             Submission next = submissions.remove();
             edits += next.edits.size() + 1;
             answers.add(new Ready.Answer(
@@ -193,6 +194,17 @@ public final class ThirdEngine implements Engine {
                 answers,
                 frames,
                 nowMs + (isBusy ? 0 : Math.clamp(wakeAtMs - timeMs, 0, 60_000)));
+    }
+
+    /** Returns whether some are left. */
+    private boolean takeMessages() {
+        core.budget.renew();
+        boolean hasMore = core.recovery.takesMessages();
+        for (int taken = 0; hasMore && taken < CHANGES_PER_TURN && !core.budget.isSpent(); taken += CHANGES_AT_ONCE) {
+            hasMore = core.delivery.take(CHANGES_AT_ONCE);
+            core.applyTaken();
+        }
+        return hasMore;
     }
 
     private boolean begin(long timeMs, long wallMs) {

@@ -19,6 +19,9 @@ public final class Change {
     /** The kind of a gathered claim, beside those of {@link State}. */
     public static final int COUNT = 7;
 
+    /** The feed of what this peer's own rules give. */
+    static final int OWN_RULES = 1;
+
     private static final int ADOPTED = 8;
 
     public final int head;
@@ -93,7 +96,7 @@ public final class Change {
         return rel != plan.keyedEdits
                 ? Stream.of(this)
                 : new Sayings(rows.batch)
-                        .since(rows.get(rel, row), true, tau).stream()
+                        .since(rows.get(rel, row), Side.LOCAL, tau).stream()
                                 .filter(saying -> saying.tau().equals(tau))
                                 .flatMap(saying -> saying.said().erasures().stream())
                                 .map(given -> own(

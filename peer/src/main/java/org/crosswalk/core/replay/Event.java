@@ -37,7 +37,9 @@ public final class Event {
     }
 
     static long source(int feed, int match) {
-        return feed == 1 && match == KeyedEdit.SOURCE ? State.OWN : ((long) feed << 32) | (match & 0xffffffffL);
+        return feed == Change.OWN_RULES && match == KeyedEdit.SOURCE
+                ? State.OWN
+                : ((long) feed << 32) | (match & 0xffffffffL);
     }
 
     public int feed() {

@@ -2,11 +2,22 @@ package org.crosswalk.core.replay;
 
 import java.util.Arrays;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.store.Batch;
+import org.jspecify.annotations.Nullable;
 
 /** A key of the store, with its hash. */
 public record Key(byte[] bytes, long hash) {
     public Key(byte[] bytes) {
         this(bytes, Rel.hash(bytes));
+    }
+
+    /** For a cursor, which is null at its start. */
+    static byte[] bytesOf(@Nullable Key key) {
+        return key == null ? Batch.NOTHING : key.bytes;
+    }
+
+    static @Nullable Key orNull(byte[] bytes) {
+        return bytes.length == 0 ? null : new Key(bytes);
     }
 
     @Override

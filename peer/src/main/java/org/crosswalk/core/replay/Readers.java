@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  * Entries are never deleted, so a speaker may be woken in vain.
  */
 final class Readers {
-    static final int QUESTION = 0;
-    static final int LOCAL = 1;
-    static final int REMOTE = 2;
     /** The slot of those who have met a number that this peer did not know. */
     static final long GUESSES = 0x6775657373L;
+
+    // The kinds of reader. Remote speakers come last, so that a scan can stop at the first of them.
+    private static final int QUESTION = 0;
+    private static final int LOCAL = 1;
+    private static final int REMOTE = 2;
 
     private static final int HEAD_BYTES = 10;
 
@@ -41,7 +43,8 @@ final class Readers {
         }
     }
 
-    void noteSpeaker(long slot, int kind, Key speaker) {
+    void noteSpeaker(long slot, Side side, Key speaker) {
+        int kind = side == Side.LOCAL ? LOCAL : REMOTE;
         if (isNew(slot, speaker.hash() + kind)) {
             batch.put(prefix(slot).octet(kind).raw(speaker.bytes()), Batch.NOTHING);
         }

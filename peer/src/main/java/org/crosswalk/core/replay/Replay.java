@@ -40,9 +40,14 @@ public final class Replay {
     final Readers readers;
     final Sayings sayings;
     /** By peer: the latest resend, which may not be finished. */
-    final Map<Integer, Firing> resends = new HashMap<>();
+    final Map<Integer, Resend> resends = new HashMap<>();
     /** The speakers that a firing has put off. Forgetting them only costs messages. */
     final Set<Key> wary = new HashSet<>();
+
+    /** The speakers that have stopped at a horizon since there was last none. */
+    final Set<Key> paced = new HashSet<>();
+
+    long steps;
 
     private final Batch batch;
     private final List<Row> touched = new ArrayList<>();
@@ -56,6 +61,16 @@ public final class Replay {
         sayings = new Sayings(batch);
     }
 
+    /** A measure of its work so far: each step of a speaker counts one, and so does each state that a row has taken. */
+    public long steps() {
+        return steps;
+    }
+
+    /** There is no horizon any more. */
+    public void forgetPaced() {
+        paced.clear();
+    }
+
     public long nextSerial() {
         return ++serial;
     }
@@ -64,7 +79,7 @@ public final class Replay {
     public Firing apply(List<Change> arrived, Supplier<Filing> filings) {
         began = serial;
         touched.clear();
-        Firing remote = new Firing(this, false, -1);
+        Firing remote = new Firing(this, Side.REMOTE);
         TreeMap<Tau, List<Change>> waiting = new TreeMap<>();
         for (List<Change> changes = arrived; !changes.isEmpty(); ) {
             Filing filing = filings.get();
@@ -72,15 +87,14 @@ public final class Replay {
             for (Change change : changes) {
                 round.putIfAbsent(put(change, filing), change.edit);
             }
-            Firing local = new Firing(this, true, -1);
+            Firing local = new Firing(this, Side.LOCAL);
             round.forEach((row, edit) -> wake(row, edit, local, remote));
             touched.addAll(round.keySet());
-            local.run(Integer.MAX_VALUE, Row.NEVER);
-            changes = local.output.getOrDefault(plan.self, List.of());
+            Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
+            changes = said.changes().getOrDefault(plan.self, List.of());
             changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;
-            filing.restsOn(local.rests.getOrDefault(plan.self, Set.of()));
+            filing.restsOn(said.rests(plan.self));
         }
-        remote.after = serial;
         return remote;
     }
 
@@ -92,13 +106,13 @@ public final class Replay {
 
     /** Steps these items' speakers again, and those that have guessed, from an edition's stamp on. */
     public Firing step(List<Key> items, Tau from, Supplier<Filing> filings) {
-        Firing local = new Firing(this, true, -1);
+        Firing local = new Firing(this, Side.LOCAL);
         items.stream().filter(item -> rows.get(item).rel.speaksHere).forEach(item -> local.wake(item, from, 0));
         readers.wake(Readers.GUESSES, speaker -> local.wake(speaker, from, 0), _ -> {});
-        local.run(Integer.MAX_VALUE, Row.NEVER);
-        Firing remote = apply(local.output.getOrDefault(plan.self, List.of()), filings);
+        Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
+        Firing remote = apply(said.changes().getOrDefault(plan.self, List.of()), filings);
         items.stream().filter(item -> rows.get(item).rel.speaksAbroad).forEach(item -> remote.wake(item, from, 0));
-        remote.wakeReaders(Readers.GUESSES, from, 0, -1);
+        remote.wakeReaders(Readers.GUESSES, from, 0, Firing.ALL_TABLES);
         return remote;
     }
 
@@ -114,8 +128,9 @@ public final class Replay {
         List<State> states = new ArrayList<>(2);
         List<State> fresh = new ArrayList<>(2);
         Tau from = row.review(states, fresh);
+        steps += fresh.size();
         rows.index(row, states.getFirst(), fresh);
-        if (from.equals(Row.NEVER)) {
+        if (from.equals(Tau.NEVER)) {
             return;
         }
         states.addAll(fresh);

@@ -1,130 +1,119 @@
 package org.crosswalk.core.replay;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.Stamps;
-import org.crosswalk.core.meaning.State;
-import org.crosswalk.core.meaning.World;
 import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Steps one speaker again from some tau on: there, and then whenever something that it has read changes. What differs from its stored
- * timeline is sent. It notes all that the speaker reads, and knows nothing of why it does.
+ * timeline is sent. It is used once: {@link #run}, and then {@link #store}.
  */
 final class Rerun {
-    private record Read(long slot, long question) {}
-
-    /** The other spellings of its key that it has met. */
-    final Set<Row> siblings = new LinkedHashSet<>();
-
-    boolean hasRetracted;
-    /** The first tau beyond the horizon at which it has something to send or take back. Its timeline is left as it was from there on. */
-    Tau stoppedAt = Row.NEVER;
-    /** Round a recursion through other peers: whether it has lost a support, and whether it therefore puts off new ones. */
-    boolean hasLost, isWary;
-    /** The tau from which it must then be run again. */
-    Tau putOffFrom = Row.NEVER;
-
     private final Replay replay;
     private final Row speaker;
-    private final boolean isLocal;
-    private final BiConsumer<Integer, Change> sink;
+    private final Side side;
     private final BiConsumer<Integer, Stamps> rests;
-    /** Items that were found by their keys in an index, whose entry therefore stands for them. */
-    private final Set<Row> covered = new HashSet<>();
+    private final Reading reading;
 
-    /** The items that indexes have given, by the very keys that were handed out. */
-    private final IdentityHashMap<List<Value>, Row> listed = new IdentityHashMap<>(4);
+    /** The stored timeline and the new one. Both begin with the last saying before the first transaction that is run. */
+    private List<Saying> old = List.of();
 
-    private final Set<Read> reads = new HashSet<>();
+    private final List<Saying> made = new ArrayList<>();
+    /** So many sayings are before the first step, and so the same in both. */
+    private int kept;
+    /** The first stored saying beyond the horizon that has not been found to stand. */
+    private int unconfirmed;
+    /** The stored saying that is in force at the present step. */
+    private int inForce;
 
-    private Tau now = Tau.NONE;
-    private Tau nextNews = Tau.NONE;
-    private long question;
-    private int sentAt;
+    private Said settled = Said.NOTHING;
+    private Tau stoppedAt = Tau.NEVER;
+    private Tau putOffFrom = Tau.NEVER;
+    private boolean hasLost;
 
-    Rerun(
-            Replay replay,
-            Row speaker,
-            boolean isLocal,
-            BiConsumer<Integer, Change> sink,
-            BiConsumer<Integer, Stamps> rests) {
+    Rerun(Replay replay, Row speaker, Side side, BiConsumer<Integer, Stamps> rests) {
         this.replay = replay;
         this.speaker = speaker;
-        this.isLocal = isLocal;
-        this.sink = sink;
+        this.side = side;
         this.rests = rests;
+        reading = new Reading(replay.rows, speaker, side);
     }
 
-    /** Returns how many steps it took. */
-    int from(Tau tau, Tau horizon) {
-        List<Sayings.Saying> old = replay.sayings.since(speaker, isLocal, tau.txn());
-        List<Sayings.Saying> made = new ArrayList<>(old);
-        made.removeIf(saying -> saying.tau().isAtLeast(tau));
-        int kept = made.size();
-        int steps = 0;
-        int beyond = kept;
-        while (beyond < old.size() && old.get(beyond).tau().isAtMost(horizon)) {
-            beyond++;
-        }
-        Said settled = old.getFirst().said().settled();
-        for (now = tau; !now.equals(Row.NEVER); now = nextNews, steps++) {
-            now = isLocal || speaker.rel.at(now).isEager ? now : now.endOfHop();
-            nextNews = replay.plan.editionAfter(now);
-            if (beyond < old.size() && old.get(beyond).tau().isBefore(now)) {
-                break;
-            }
-            Said last = made.getLast().at(now);
-            settled = made.getLast().tau().isBefore(now.txn()) ? last : settled;
-            Speaker step = new Speaker(replay.plan, new View(now), speaker.rel, speaker.key, isLocal, now.txn());
-            Said said = step.step(settled, last, now.round());
-            said = speaker.rel.isEager && !isLocal ? lossesFirst(said, old) : said;
-            nextNews = step.alarm == 0 ? nextNews : Tau.min(nextNews, now.txn().inRound(step.alarm));
-            Sayings.Saying saying = said.equals(last) ? null : new Sayings.Saying(now, said, step.dead, null);
-            Sayings.Saying stored = beyond < old.size() && old.get(beyond).tau().equals(now) ? old.get(beyond) : null;
-            if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(stored, old.get(beyond - 1)))) {
-                stoppedAt = now;
-                break;
-            }
-            beyond += stored == null ? 0 : 1;
-            if (saying != null) {
-                made.add(saying);
-                step.rests.forEach(rests);
-            }
-        }
-        if (beyond < old.size()) {
-            stoppedAt = Tau.min(stoppedAt, old.get(beyond).tau());
-            boolean fits = made.getLast().equals(old.get(beyond - 1));
-            made.add(fits ? old.get(beyond) : old.get(beyond).cutFrom(old.get(beyond - 1)));
-            made.addAll(old.subList(beyond + 1, old.size()));
-        }
-        storeReads();
-        replace(old, made, kept);
-        replay.sayings.noteStop(
-                speaker,
-                isLocal,
-                old.getLast().said().stoppedAt(),
-                made.getLast().said().stoppedAt());
-        return Math.max(steps, 1);
+    /** The first tau beyond the horizon at which it has something to send or take back. Its timeline is left as it was from there on. */
+    Tau stoppedAt() {
+        return stoppedAt;
     }
 
-    private static List<Object> events(Sayings.@Nullable Saying saying, Sayings.Saying earlier) {
+    /** Round a recursion through other peers: whether it has lost a support. */
+    boolean hasLost() {
+        return hasLost;
+    }
+
+    /** The tau from which it has therefore held new supports back, and must be run again. */
+    Tau putOffFrom() {
+        return putOffFrom;
+    }
+
+    Set<Row> siblings() {
+        return reading.siblings();
+    }
+
+    /** A wary speaker gives no new support round a recursion, even if it loses none. */
+    void run(Tau from, Tau horizon, boolean isWary) {
+        old = replay.sayings.since(speaker, side, from.txn());
+        while (kept < old.size() && old.get(kept).tau().isBefore(from)) {
+            made.add(old.get(kept++));
+        }
+        unconfirmed = kept;
+        while (unconfirmed < old.size() && old.get(unconfirmed).tau().isAtMost(horizon)) {
+            unconfirmed++;
+        }
+        settled = old.getFirst().said().settled();
+        for (Tau next = from; !next.equals(Tau.NEVER); ) {
+            replay.steps++;
+            next = step(side == Side.LOCAL || speaker.rel.at(next).isEager ? next : next.endOfHop(), horizon, isWary);
+        }
+        keepUnconfirmed();
+    }
+
+    /** Returns the tau of the next step, if there is to be one. */
+    private Tau step(Tau now, Tau horizon, boolean isWary) {
+        Saying stored = unconfirmed < old.size() ? old.get(unconfirmed) : null;
+        if (stored != null && stored.tau().isBefore(now)) {
+            return Tau.NEVER;
+        }
+        Said last = made.getLast().at(now);
+        settled = made.getLast().tau().isBefore(now.txn()) ? last : settled;
+        Speaker step =
+                new Speaker(replay.plan, reading.at(now), speaker.rel, speaker.key, side == Side.LOCAL, now.txn());
+        Said said = step.step(settled, last, now.round());
+        said = speaker.rel.isEager && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
+        Saying saying = said.equals(last) ? null : new Saying(now, said, step.dead, null);
+        Saying same = stored != null && stored.tau().equals(now) ? stored : null;
+        if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {
+            stoppedAt = now;
+            return Tau.NEVER;
+        }
+        unconfirmed += same == null ? 0 : 1;
+        if (saying != null) {
+            made.add(saying);
+            step.rests.forEach(rests);
+        }
+        Tau next = Tau.min(reading.nextNews(), replay.plan.editionAfter(now));
+        return step.alarm == 0 ? next : Tau.min(next, now.inRound(step.alarm));
+    }
+
+    private static List<Object> events(@Nullable Saying saying, Saying earlier) {
         List<Object> events = new ArrayList<>();
         if (saying != null) {
             saying.emit(earlier, 1, (peer, change) -> events.add(List.of(peer, change, change.count)));
@@ -133,154 +122,78 @@ final class Rerun {
     }
 
     /** What takes a lost support's place may rest on it. Sent together, the two would chase each other round the peers until the last round. */
-    private Said lossesFirst(Said said, List<Sayings.Saying> old) {
-        while (sentAt + 1 < old.size() && old.get(sentAt + 1).tau().isAtMost(now)) {
-            sentAt++;
+    private Said lossesFirst(Said said, Tau now, boolean isWary) {
+        while (inForce + 1 < old.size() && old.get(inForce + 1).tau().isAtMost(now)) {
+            inForce++;
         }
-        Said sent = old.get(sentAt).said();
+        Said sent = old.get(inForce).said();
         hasLost = hasLost || said.hasLostFrom(sent, replay.plan.atlas);
         Said less = hasLost || isWary ? said.within(sent, replay.plan.atlas) : said;
-        putOffFrom = less.equals(said) && !hasLost ? putOffFrom : Tau.min(putOffFrom, now);
+        if (hasLost || !less.equals(said)) {
+            putOffFrom = Tau.min(putOffFrom, now);
+        }
         return less;
     }
 
-    private void replace(List<Sayings.Saying> old, List<Sayings.Saying> made, int kept) {
-        Map<Integer, Map<Change, Change>> net = new TreeMap<>();
-        BiConsumer<Integer, Change> summing = old.size() == kept
-                ? sink
-                : (peer, change) -> {
-                    if (net.computeIfAbsent(peer, _ -> new LinkedHashMap<>()).putIfAbsent(change, change)
-                            instanceof Change same) {
-                        same.count += change.count;
-                    }
-                };
-        for (int was = kept, is = kept; was < old.size() || is < made.size(); ) {
-            Tau tau = Tau.min(
-                    was < old.size() ? old.get(was).tau() : Row.NEVER,
-                    is < made.size() ? made.get(is).tau() : Row.NEVER);
-            Sayings.Saying before = was < old.size() && old.get(was).tau().equals(tau) ? old.get(was++) : null;
-            Sayings.Saying after = is < made.size() && made.get(is).tau().equals(tau) ? made.get(is++) : null;
-            if (before != null) {
-                hasRetracted |= !before.equals(after);
-                before.emit(old.get(was - 2), -1, summing);
-            }
-            if (after == null) {
-                replay.sayings.delete(speaker, isLocal, requireNonNull(before));
-                continue;
-            }
-            after.emit(made.get(is - 2), 1, summing);
-            if (!after.equals(before)) {
-                replay.sayings.put(speaker, isLocal, after);
-            }
+    /** What lies beyond the place at which it has stopped stays as it was sent. */
+    private void keepUnconfirmed() {
+        if (unconfirmed < old.size()) {
+            Saying first = old.get(unconfirmed);
+            Saying before = old.get(unconfirmed - 1);
+            stoppedAt = Tau.min(stoppedAt, first.tau());
+            made.add(made.getLast().equals(before) ? first : first.cutFrom(before));
+            made.addAll(old.subList(unconfirmed + 1, old.size()));
         }
+    }
+
+    /** Stores the new timeline, and gives each peer the net difference. Returns how many sayings it has taken back. */
+    int store(BiConsumer<Integer, Change> sink) {
+        reading.store(replay.readers);
+        replay.sayings.noteStop(
+                speaker,
+                side,
+                old.getLast().said().stoppedAt(),
+                made.getLast().said().stoppedAt());
+        if (old.size() == kept) {
+            return replace(sink);
+        }
+        Map<Integer, Map<Change, Change>> net = new TreeMap<>();
+        int rewritten = replace((peer, change) -> {
+            if (net.computeIfAbsent(peer, _ -> new LinkedHashMap<>()).putIfAbsent(change, change)
+                    instanceof Change same) {
+                same.count += change.count;
+            }
+        });
         net.forEach((peer, changes) -> changes.values().stream()
                 .filter(change -> change.count != 0)
                 .forEach(change -> sink.accept(peer, change)));
+        return rewritten;
     }
 
-    private void note(long slot) {
-        reads.add(new Read(slot, question));
-    }
-
-    /** Mostly it has read the same as the last time. */
-    private void storeReads() {
-        long hash = 0;
-        for (Read read : reads) {
-            hash += read.slot * (2 * read.question + 1);
-        }
-        if (isLocal || hash != speaker.lastReads) {
-            speaker.lastReads = isLocal ? speaker.lastReads : hash;
-            for (Read read : reads) {
-                if (read.question != 0) {
-                    replay.readers.noteQuestion(read.slot, read.question);
-                } else {
-                    replay.readers.noteSpeaker(read.slot, isLocal ? Readers.LOCAL : Readers.REMOTE, speaker.id);
+    private int replace(BiConsumer<Integer, Change> sink) {
+        int rewritten = 0;
+        for (int was = kept, is = kept; was < old.size() || is < made.size(); ) {
+            Tau tau = Tau.min(tauAt(old, was), tauAt(made, is));
+            Saying before = tauAt(old, was).equals(tau) ? old.get(was++) : null;
+            Saying after = tauAt(made, is).equals(tau) ? made.get(is++) : null;
+            boolean stands = Objects.equals(before, after);
+            if (before != null) {
+                before.emit(old.get(was - 2), -1, sink);
+                rewritten += stands ? 0 : 1;
+            }
+            if (after == null) {
+                replay.sayings.delete(speaker, side, tau);
+            } else {
+                after.emit(made.get(is - 2), 1, sink);
+                if (!stands) {
+                    replay.sayings.put(speaker, side, after);
                 }
             }
         }
+        return rewritten;
     }
 
-    private final class View implements World {
-        private final Tau tau;
-
-        View(Tau tau) {
-            this.tau = tau;
-        }
-
-        @Override
-        public State state(Rel rel, List<Value> key) {
-            Row row = item(rel, key);
-            if (row != speaker && !covered.contains(row)) {
-                replay.rows.noteLookUp(rel.byKey);
-                note(row.id.hash());
-            }
-            return read(row);
-        }
-
-        @Override
-        public State sibling(Rel rel, List<Value> key) {
-            if (isLocal) {
-                return state(rel, key);
-            } else if (!replay.rows.mayHave(rel, key)) {
-                return State.EMPTY;
-            }
-            Row row = item(rel, key);
-            if (row != speaker && row.isStored) {
-                siblings.add(row);
-            }
-            return read(row);
-        }
-
-        private Row item(Rel rel, List<Value> key) {
-            return listed.get(key) instanceof Row row && row.rel.index == rel.index
-                    ? row
-                    : rel.index == speaker.rel.index && key.equals(speaker.key) ? speaker : replay.rows.get(rel, key);
-        }
-
-        private State read(Row row) {
-            replay.rows.reach(row, tau.next());
-            nextNews = tau.equals(now) ? row.nextNews(now, nextNews) : nextNews;
-            return row.stateAt(tau);
-        }
-
-        @Override
-        public List<List<Value>> find(Rel.Access access, List<Value> values) {
-            Key entry = Rows.entry(access, values);
-            replay.rows.noteLookUp(access);
-            note(entry.hash());
-            List<List<Value>> keys = new ArrayList<>();
-            for (Row row : replay.rows.listed(access, values, this::read)) {
-                keys.add(row.key);
-                listed.put(row.key, row);
-                if (access.entryOf(row.key) != null) {
-                    covered.add(row);
-                }
-            }
-            return keys;
-        }
-
-        @Override
-        public void noteGuess() {
-            note(Readers.GUESSES);
-        }
-
-        @Override
-        public World before(Tau txn) {
-            return new View(txn.previous());
-        }
-
-        @Override
-        public <T> T about(Value value, Supplier<T> asked) {
-            if (question != 0 || isLocal) {
-                return asked.get();
-            }
-            long slot = (value instanceof Value.Placeholder name ? name.high() : value.hashCode() * 0x9E3779B97F4A7C15L)
-                    | 1;
-            note(slot);
-            question = slot;
-            T answer = asked.get();
-            question = 0;
-            return answer;
-        }
+    private static Tau tauAt(List<Saying> timeline, int at) {
+        return at < timeline.size() ? timeline.get(at).tau() : Tau.NEVER;
     }
 }

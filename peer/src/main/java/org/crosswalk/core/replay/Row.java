@@ -16,8 +16,6 @@ public final class Row {
     /** The state from a tau on. The timeline is folded from the events, and never stored. */
     record Moment(Tau tau, State state) {}
 
-    static final Tau NEVER = Tau.NEVER;
-
     public final Key id;
     public final Rel rel;
     public final List<Value> key;
@@ -46,13 +44,13 @@ public final class Row {
     boolean isDirty;
     /** The hash of some slots under which its remote speaker is known to be listed as a reader. */
     long lastReads;
-    /** Its speakers, towards others and towards this peer, are known to have said nothing yet. */
+    /** By {@link Side}: its speaker is known to have said nothing yet. */
     final boolean[] isSilent = {true, true};
 
     private final ArrayList<Moment> moments = new ArrayList<>(0);
     private boolean isFolded;
     /** During one round of an application: the tau from which it has been changed, and the moments that it had from there on. */
-    private Tau changedFrom = NEVER;
+    private Tau changedFrom = Tau.NEVER;
 
     private List<Moment> replaced = List.of();
 
@@ -64,7 +62,7 @@ public final class Row {
 
     /** After all events. */
     public State state() {
-        return stateAt(NEVER);
+        return stateAt(Tau.NEVER);
     }
 
     /** The caller has brought back the archived events after this tau. */
@@ -146,7 +144,7 @@ public final class Row {
     }
 
     private void cutAt(Tau tau) {
-        if (tau.isBefore(changedFrom) && (changedFrom.equals(NEVER) || moments.isEmpty())) {
+        if (tau.isBefore(changedFrom) && (changedFrom.equals(Tau.NEVER) || moments.isEmpty())) {
             fold();
         }
         List<Moment> later = moments.subList(firstAfter(tau.previous()), moments.size());
@@ -166,12 +164,12 @@ public final class Row {
         State was = stateAt(changedFrom.previous());
         State is = was;
         had.add(was);
-        Tau first = NEVER;
+        Tau first = Tau.NEVER;
         concerned = 0;
         for (int old = 0, now = firstAfter(changedFrom.previous()); old < replaced.size() || now < moments.size(); ) {
             Tau tau = Tau.min(
-                    old < replaced.size() ? replaced.get(old).tau : NEVER,
-                    now < moments.size() ? moments.get(now).tau : NEVER);
+                    old < replaced.size() ? replaced.get(old).tau : Tau.NEVER,
+                    now < moments.size() ? moments.get(now).tau : Tau.NEVER);
             if (old < replaced.size() && replaced.get(old).tau.equals(tau)) {
                 was = replaced.get(old++).state;
                 had.add(was);
@@ -180,10 +178,10 @@ public final class Row {
                 is = moments.get(now++).state;
                 has.add(is);
             }
-            first = first.equals(NEVER) && !is.looksLike(was, rel) ? tau : first;
-            concerned |= first.equals(NEVER) ? 0 : rel.concerned(key, is, was);
+            first = first.equals(Tau.NEVER) && !is.looksLike(was, rel) ? tau : first;
+            concerned |= first.equals(Tau.NEVER) ? 0 : rel.concerned(key, is, was);
         }
-        changedFrom = NEVER;
+        changedFrom = Tau.NEVER;
         replaced = List.of();
         return first;
     }

@@ -1,0 +1,129 @@
+package org.crosswalk.core.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.core.delivery.Horizon;
+import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Resend;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/** Work that is done a slice a turn. Its record is written once, and its cursor after each slice. */
+abstract sealed class Job {
+    /** Speakers to be run again: a fan-out, or what waits for the horizon or for a lull. */
+    static final class Rerunning extends Job {
+        final Firing firing;
+        /** The tau that the horizon must reach. */
+        Tau pacedAt = Horizon.NONE;
+        /** If a recursion has put it off, when its lull ends. */
+        long releaseMs;
+
+        Rerunning(long id, Cause cause, Firing firing) {
+            super(id, cause);
+            this.firing = firing;
+            notePace();
+        }
+
+        /** A job that waits for a lull holds no horizon back, or losses would wait for the gains that wait for them. */
+        void notePace() {
+            pacedAt = cause.isPaced() && !firing.followsLull() ? firing.earliest() : Horizon.NONE;
+        }
+
+        boolean waitsForHorizon() {
+            return !pacedAt.equals(Horizon.NONE);
+        }
+    }
+
+    /** Sends a neighbour that has lost its disk all that it was ever sent. */
+    static final class Resending extends Job {
+        final Resend resend;
+
+        Resending(long id, Cause cause, Resend resend) {
+            super(id, cause);
+            this.resend = resend;
+        }
+    }
+
+    /** Takes back what a neighbour's earlier lives have said. After a restart it begins anew. */
+    static final class Sweeping extends Job {
+        final Sweep sweep;
+
+        Sweeping(long id, Cause cause, Sweep sweep) {
+            super(id, cause);
+            this.sweep = sweep;
+        }
+    }
+
+    private static final int RECORD = 0;
+    private static final int CURSOR = 1;
+    private static final int RERUNNING = 0;
+    private static final int RESENDING = 1;
+    private static final int SWEEPING = 2;
+
+    private final long id;
+    Cause cause;
+
+    private Job(long id, Cause cause) {
+        this.id = id;
+        this.cause = cause;
+    }
+
+    private static Encoder key(int part, long id) {
+        return Space.JOB.key().octet(part).fixed64(id);
+    }
+
+    void save(Core core) {
+        Encoder out = core.delivery
+                .outboxes
+                .writeCause(cause.debt(), new Encoder())
+                .number(cause.flags())
+                .tau(cause.wave());
+        core.batch.put(
+                key(RECORD, id),
+                switch (this) {
+                    case Rerunning job -> job.firing.write(out.octet(RERUNNING));
+                    case Resending _ -> out.octet(RESENDING);
+                    case Sweeping job -> out.octet(SWEEPING).number(job.sweep.link().peer);
+                });
+        saveCursor(core.batch);
+    }
+
+    void saveCursor(Batch batch) {
+        batch.put(
+                key(CURSOR, id),
+                switch (this) {
+                    case Rerunning job -> job.firing.writeCursor(new Encoder());
+                    case Resending job -> job.resend.write(new Encoder());
+                    case Sweeping _ -> new Encoder();
+                });
+    }
+
+    void delete(Batch batch) {
+        batch.delete(key(RECORD, id));
+        batch.delete(key(CURSOR, id));
+    }
+
+    /** In the order in which they were made. */
+    static List<Job> loadAll(Core core) {
+        List<Job> jobs = new ArrayList<>();
+        core.batch.forEach(
+                Space.JOB.key().octet(RECORD),
+                (key, record) -> jobs.add(read(core, new Decoder(key, 2).fixed64(), new Decoder(record))));
+        return jobs;
+    }
+
+    private static Job read(Core core, long id, Decoder in) {
+        Cause cause = new Cause(core.delivery.outboxes.readCause(in), in.integer(), in.tau());
+        Decoder cursor = new Decoder(requireNonNull(core.batch.get(key(CURSOR, id))));
+        return switch (in.octet()) {
+            case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, in, cursor));
+            case RESENDING -> new Resending(id, cause, Resend.read(core.replay, cursor));
+            default -> new Sweeping(id, cause, new Sweep(core.plan, core.rows, core.delivery.link(in.integer())));
+        };
+    }
+}

@@ -1,0 +1,166 @@
+package org.crosswalk.core.replay;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Gives one speaker its peer's items at the taus of its steps. It notes what is read, and when that next changes. */
+final class Reading {
+    /** A question of 0 is none. */
+    private record Read(long slot, long question) {}
+
+    private final Rows rows;
+    private final Row speaker;
+    private final Side side;
+    private final Set<Read> reads = new HashSet<>();
+    private final Set<Row> siblings = new LinkedHashSet<>();
+    /** Items that were found by their keys in an index, whose entry therefore stands for them. */
+    private final Set<Row> covered = new HashSet<>();
+    /** The items that indexes have given, by the very keys that were handed out. */
+    private final IdentityHashMap<List<Value>, Row> listed = new IdentityHashMap<>(4);
+
+    private Tau now = Tau.NONE;
+    private Tau nextNews = Tau.NEVER;
+    private long question;
+
+    Reading(Rows rows, Row speaker, Side side) {
+        this.rows = rows;
+        this.speaker = speaker;
+        this.side = side;
+    }
+
+    /** Begins a step. */
+    World at(Tau tau) {
+        now = tau;
+        nextNews = Tau.NEVER;
+        return new View(tau);
+    }
+
+    /** The first tau at which something that the last step has read is different. */
+    Tau nextNews() {
+        return nextNews;
+    }
+
+    /** The other spellings of its key that it has met. */
+    Set<Row> siblings() {
+        return siblings;
+    }
+
+    /** Lists the speaker as a reader of all that it has read. Mostly that is the same as the last time. */
+    void store(Readers readers) {
+        if (side == Side.REMOTE) {
+            long hash = 0;
+            for (Read read : reads) {
+                hash += read.slot * (2 * read.question + 1);
+            }
+            if (hash == speaker.lastReads) {
+                return;
+            }
+            speaker.lastReads = hash;
+        }
+        for (Read read : reads) {
+            if (read.question != 0) {
+                readers.noteQuestion(read.slot, read.question);
+            } else {
+                readers.noteSpeaker(read.slot, side, speaker.id);
+            }
+        }
+    }
+
+    private void note(long slot) {
+        reads.add(new Read(slot, question));
+    }
+
+    private final class View implements World {
+        private final Tau tau;
+
+        View(Tau tau) {
+            this.tau = tau;
+        }
+
+        @Override
+        public State state(Rel rel, List<Value> key) {
+            Row row = item(rel, key);
+            if (row != speaker && !covered.contains(row)) {
+                rows.noteLookUp(rel.byKey);
+                note(row.id.hash());
+            }
+            return read(row);
+        }
+
+        @Override
+        public State sibling(Rel rel, List<Value> key) {
+            if (side == Side.LOCAL) {
+                return state(rel, key);
+            } else if (!rows.mayHave(rel, key)) {
+                return State.EMPTY;
+            }
+            Row row = item(rel, key);
+            if (row != speaker && row.isStored) {
+                siblings.add(row);
+            }
+            return read(row);
+        }
+
+        private Row item(Rel rel, List<Value> key) {
+            return listed.get(key) instanceof Row row && row.rel.index == rel.index
+                    ? row
+                    : rel.index == speaker.rel.index && key.equals(speaker.key) ? speaker : rows.get(rel, key);
+        }
+
+        private State read(Row row) {
+            rows.reach(row, tau.next());
+            nextNews = tau.equals(now) ? row.nextNews(now, nextNews) : nextNews;
+            return row.stateAt(tau);
+        }
+
+        @Override
+        public List<List<Value>> find(Rel.Access access, List<Value> values) {
+            Key entry = Rows.entry(access, values);
+            rows.noteLookUp(access);
+            note(entry.hash());
+            List<List<Value>> keys = new ArrayList<>();
+            for (Row row : rows.listed(access, values, this::read)) {
+                keys.add(row.key);
+                listed.put(row.key, row);
+                if (access.entryOf(row.key) != null) {
+                    covered.add(row);
+                }
+            }
+            return keys;
+        }
+
+        @Override
+        public void noteGuess() {
+            note(Readers.GUESSES);
+        }
+
+        @Override
+        public World before(Tau txn) {
+            return new View(txn.previous());
+        }
+
+        @Override
+        public <T> T about(Value value, Supplier<T> asked) {
+            if (question != 0 || side == Side.LOCAL) {
+                return asked.get();
+            }
+            long slot = (value instanceof Value.Placeholder name ? name.high() : value.hashCode() * 0x9E3779B97F4A7C15L)
+                    | 1;
+            note(slot);
+            question = slot;
+            T answer = asked.get();
+            question = 0;
+            return answer;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.crosswalk.core.replay;
+
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats all that was ever said to one peer, speaker by speaker in the order of their keys. No speaker is stepped for it. */
+public final class Resend {
+    private static final int PAGE = 64;
+
+    private final Replay replay;
+    private final int peer;
+    private final long serial;
+    private int table;
+    private @Nullable Key lastDone;
+
+    /** It takes the place of any earlier one to this peer. */
+    public Resend(Replay replay, int peer, long serial) {
+        this.replay = replay;
+        this.peer = peer;
+        this.serial = serial;
+        replay.resends.put(peer, this);
+    }
+
+    public int peer() {
+        return peer;
+    }
+
+    /** The serial at which it began. */
+    public long serial() {
+        return serial;
+    }
+
+    public boolean isDone() {
+        return table == replay.plan.rels.size();
+    }
+
+    /** Goes on for about so many rows. */
+    public Slice run(int rows) {
+        Slice slice = new Slice();
+        for (long until = replay.steps + rows; !isDone() && replay.steps < until; ) {
+            Rel rel = replay.plan.rels.get(table);
+            List<Row> page = rel.speaksAbroad ? replay.rows.page(rel, lastDone, PAGE) : List.of();
+            page.forEach(row -> repeat(row, slice));
+            lastDone = page.isEmpty() ? null : page.getLast().id;
+            table += page.isEmpty() ? 1 : 0;
+        }
+        return slice.summed();
+    }
+
+    private void repeat(Row row, Slice slice) {
+        List<Saying> all = replay.sayings.since(row, Side.REMOTE, Tau.NONE);
+        replay.steps += Math.max(1, all.size() - 1);
+        for (int i = 1; i < all.size(); i++) {
+            all.get(i).emit(all.get(i - 1), 1, (to, change) -> {
+                if (to == peer) {
+                    slice.send(to, change);
+                }
+            });
+        }
+    }
+
+    /** Whether it has yet to come to a speaker. What that says meanwhile is not sent. */
+    boolean willRepeat(Row row) {
+        return row.rel.index != table
+                ? row.rel.index > table
+                : lastDone == null || Arrays.compareUnsigned(row.id.bytes(), lastDone.bytes()) > 0;
+    }
+
+    public Encoder write(Encoder out) {
+        return out.number(peer).number(serial).number(table).bytes(Key.bytesOf(lastDone));
+    }
+
+    public static Resend read(Replay replay, Decoder in) {
+        Resend resend = new Resend(replay, in.integer(), in.number());
+        resend.table = in.integer();
+        resend.lastDone = Key.orNull(in.bytes());
+        return resend;
+    }
+}

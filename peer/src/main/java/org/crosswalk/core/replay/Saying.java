@@ -1,0 +1,60 @@
+package org.crosswalk.core.replay;
+
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Said;
+import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a speaker says from a tau on.
+ *
+ * @param dead the births whose ends then said that they were deleted at their origin
+ * @param seam mostly null. If a rewrite has stopped just before this saying: what its events were sent as a difference from
+ */
+record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
+    static final Saying NONE = new Saying(Tau.NONE, Said.NOTHING, Stamps.NONE, null);
+
+    /** Gives each peer the events that lead here from an earlier one, or with -1 their retractions. They happen one round later. */
+    void emit(Saying earlier, int sign, BiConsumer<Integer, Change> sink) {
+        base(earlier).changeTo(said, dead, (given, kind, body) -> {
+            boolean ends = kind == State.END;
+            Change change = given.isCounted()
+                    ? new Change(given, tau.next(), Change.COUNT, given.claim(), ends ? -sign : sign)
+                    : new Change(given, tau.next(), kind, body, sign);
+            sink.accept(given.peer(), change.heldWith(given.claim().heldWith(tau, ends)));
+        });
+    }
+
+    private Said base(Saying earlier) {
+        return seam != null ? seam : earlier.at(tau);
+    }
+
+    /** With the events that it has after this one, whatever comes to lie before it. */
+    Saying cutFrom(Saying earlier) {
+        return new Saying(tau, said, dead, base(earlier));
+    }
+
+    /** What is left of it at a later tau. */
+    Said at(Tau later) {
+        return later.isOfSameTxn(tau) ? said : said.settled();
+    }
+
+    Encoder write() {
+        Encoder out = new Encoder(32 + 128 * said.claims().size()).number(dead.size());
+        for (int i = 0; i < dead.size(); i++) {
+            out.tau(dead.get(i));
+        }
+        said.write(out, tau.txn());
+        return seam == null ? out : seam.write(out, tau.txn());
+    }
+
+    static Saying read(Tau tau, Decoder in) {
+        Stamps dead = Arrays.stream(in.taus()).map(Stamps::of).reduce(Stamps.NONE, Stamps::with);
+        return new Saying(tau, Said.read(in, tau.txn()), dead, in.hasMore() ? Said.read(in, tau.txn()) : null);
+    }
+}
