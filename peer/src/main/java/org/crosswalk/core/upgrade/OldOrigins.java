@@ -1,0 +1,34 @@
+package org.crosswalk.core.upgrade;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.crosswalk.plan.Ids;
+import org.crosswalk.value.Tau;
+
+/** Turns old stamps into new ones in the same order. The first edition numbers its peers by their old hashes. */
+final class OldOrigins {
+    private final List<Integer> hashes;
+
+    /** The peers of the first edition, by their numbers. */
+    OldOrigins(List<String> peers) {
+        hashes = peers.stream().map(Ids::of).toList();
+    }
+
+    /** One of a peer that has left the definition comes just before where that peer's would be. */
+    Tau stamp(OldStamp old) {
+        if (old.clock() < 0 || old.clock() >= Tau.FIRST_NEW_CLOCK) {
+            throw new IllegalArgumentException("the log has a clock that is not before all new ones: " + old.clock());
+        }
+        if (old.clock() == 0) {
+            return Tau.NONE;
+        }
+        int origin = Collections.binarySearch(hashes, old.origin(), Integer::compareUnsigned);
+        return origin >= 0 ? Tau.stamp(old.clock(), origin) : Tau.stamp(old.clock(), -1 - origin).previous();
+    }
+
+    /** The latest transaction that some entries of a write refer to, or none. */
+    Tau latest(OldPage.Write write, Predicate<OldEntry> counts) {
+        return write.entries().stream().filter(counts).map(entry -> stamp(entry.reference())).reduce(Tau.NONE, Tau::max);
+    }
+}

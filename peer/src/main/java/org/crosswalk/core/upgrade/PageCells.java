@@ -1,0 +1,90 @@
+package org.crosswalk.core.upgrade;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.upgrade.OldPage.Write;
+import org.crosswalk.core.upgrade.OwnEvents.Item;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Translates the values of one old page. Its markers say what each has replaced. */
+final class PageCells {
+    private record Column(int table, int column) {}
+
+    private final Plan plan;
+    private final OldOrigins origins;
+    private final OwnEvents events;
+    private final OldPage page;
+    private final Tau stamp;
+
+    /** A marker without a value beside it is in another spelling of a row that the page edits. The log does not say of which. */
+    private final Map<Column, Tau> loneMarkers = new HashMap<>();
+
+    PageCells(Plan plan, OldOrigins origins, OwnEvents events, OldPage page) {
+        this.plan = plan;
+        this.origins = origins;
+        this.events = events;
+        this.page = page;
+        stamp = origins.stamp(page.stamp());
+        for (Write write : page.writes()) {
+            for (OldEntry marker : write.entries()) {
+                if (marker.ends() && !isOwn(marker) && !write.has(entry -> entry.column() == marker.column() && !entry.ends())) {
+                    loneMarkers.merge(new Column(write.table(), marker.column()), origins.stamp(marker.reference()), Tau::max);
+                }
+            }
+        }
+    }
+
+    boolean isOwn(OldEntry marker) {
+        return marker.reference().origin() == page.stamp().origin();
+    }
+
+    /** An insert logged nothing for a NULL. A default is kept only if the column has another now. */
+    Cell[] of(Item item, Write write, Cell.Verb verb) {
+        Rel rel = item.rel();
+        Cell[] cells = new Cell[rel.width];
+        int inserted = verb == Cell.Verb.INSERT ? requireNonNull(page.widths().get(write.table())) : 0;
+        for (int column = 0; column < inserted; column++) {
+            if (rel.keyPlace[column] < 0) {
+                cells[column] = cell(Value.NULL, verb, rel.place(column), Tau.NONE);
+            }
+        }
+        for (OldEntry entry : write.entries()) {
+            int column = entry.column();
+            if (!entry.isOfRow() && entry.setsCell()) {
+                cells[column] = cell(entry.value(), verb, rel.place(column), saw(item, write, entry));
+            } else if (entry.kind() == OldEntry.Kind.DEFAULT) {
+                cells[column] = entry.value().equals(rel.table.columns().get(column).defaultValue())
+                        ? null
+                        : cell(entry.value(), verb, rel.place(column), Tau.NONE).with(entry.value(), Cell.Kind.DEFAULT);
+            }
+        }
+        return cells;
+    }
+
+    /** The age up to which a value replaces those of others. A NULL also goes on hiding what earlier own values did. */
+    Tau saw(Item item, Write write, OldEntry value) {
+        if (value.beatsOthers()) {
+            return stamp.previous().txn();
+        }
+        int column = value.column();
+        Tau marked = origins.latest(write, marker -> marker.ends() && marker.column() == column && (value.clears() || !isOwn(marker)));
+        Tau earlier = value.clears()
+                ? events.lastEdit(item, column).map(edit -> edit.body().cells()[column].saw()).orElse(Tau.NONE)
+                : Tau.NONE;
+        return Tau.max(Tau.max(marked, earlier), loneMarkers.getOrDefault(new Column(write.table(), column), Tau.NONE));
+    }
+
+    Cell cell(Value value, Cell.Verb verb, int place, Tau saw) {
+        Cell.Kind kind = value instanceof Value.Null ? Cell.Kind.NULL : Unknown.BLANK.is(value) ? Cell.Kind.PLACEHOLDER : Cell.Kind.ENTERED;
+        return new Cell(value, kind, verb, stamp, stamp, Stamps.of(stamp), Stamps.of(stamp), plan.atlas.taint(plan.self), Route.of(place), saw, null);
+    }
+}
