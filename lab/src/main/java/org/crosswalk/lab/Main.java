@@ -7,6 +7,7 @@ import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
+import org.crosswalk.lab.scenario.UpgradeCommand;
 import org.crosswalk.lab.serial.SerialCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             CommandLine.HelpCommand.class,
             ScenarioCommand.class,
+            UpgradeCommand.class,
             FaultsCommand.class,
             SimulateCommand.class,
             PropertiesCommand.class,

@@ -46,6 +46,10 @@ final class EngineBackend implements Backend, Observer {
         cluster = new Cluster(network, random.nextLong(), timing, this);
     }
 
+    Cluster cluster() {
+        return cluster;
+    }
+
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         lastStepMs = cluster.nowMs();

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.function.IntConsumer;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.network.Network;
@@ -66,18 +68,35 @@ public final class Scenario {
         Network network = virtualNetwork();
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             History history = new History();
-            play(network, new EngineBackend(network, seed, history), history, "seed " + seed);
+            play(network, new EngineBackend(network, seed, history), history, "seed " + seed, _ -> {});
         }
+    }
+
+    List<Sentence> plot() {
+        return List.copyOf(plot);
+    }
+
+    /** Begins on the second core, and upgrades all peers just before a line. */
+    void playAcrossUpgrade(int line, UpgradePoint upgrade) throws IOException {
+        Network network = virtualNetwork();
+        History history = new History();
+        EngineBackend backend = new EngineBackend(network, 0, history);
+        backend.cluster().hosts().forEach(host -> host.runOn(CoreKind.SECOND));
+        play(network, backend, history, "upgraded at line " + line, next -> {
+            if (next == line) {
+                upgrade.take(backend);
+            }
+        });
     }
 
     public void playOnProcesses() throws IOException {
         History history = new History();
         try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {
-            play(backend.network(), backend, history, "on processes");
+            play(backend.network(), backend, history, "on processes", _ -> {});
         }
     }
 
-    private void play(Network network, Backend backend, History history, String where) throws IOException {
+    private void play(Network network, Backend backend, History history, String where, IntConsumer beforeLine) throws IOException {
         Story story = new Story(network);
         Phrases phrases = new Phrases();
         Actions.teach(phrases, backend, story);
@@ -94,6 +113,7 @@ public final class Scenario {
             backend.onceSettled(() -> {});
             for (int i = 0; i < plot.size(); i++) {
                 current = plot.get(i);
+                beforeLine.accept(current.line());
                 deeds.get(i).run();
                 history.requireNoFault();
             }

@@ -5,6 +5,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.upgrade.Conversion;
+import org.crosswalk.store.Store;
 import org.crosswalk.cores.CoreKind;
 import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
@@ -26,6 +29,7 @@ public final class Host {
     private final Timing timing;
     private final Observer observer;
     private final Map<String, Link> links = new TreeMap<>();
+    private CoreKind core = CoreKind.chosen();
     private Network network;
     private Reader reader;
     private MemoryStore disk = new MemoryStore();
@@ -124,7 +128,7 @@ public final class Host {
                 name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
-            engine = CoreKind.chosen().open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
+            engine = core.open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
         } catch (MemoryStore.Full _) {
             failed();
             return;
@@ -166,6 +170,19 @@ public final class Host {
         stop(true);
         network = other;
         reader.redefined(other.peer(name));
+    }
+
+    /** Takes effect when it next starts. */
+    public void runOn(CoreKind other) {
+        core = other;
+    }
+
+    /** Stops the peer, and gives it the third core and a disk that is converted from this old one. */
+    public void upgrade(Store old) {
+        MemoryStore converted = new MemoryStore();
+        Conversion.convert(old, new Plan(network, name, networkKey, peerKey), converted);
+        restore(converted);
+        core = CoreKind.THIRD;
     }
 
     /** As {@code SIGSTOP}: inputs wait, and its clocks run on. */

@@ -12,7 +12,7 @@ import org.crosswalk.value.Value;
 final class FormatFour {
     private static final int KIND = 7;
     private static final int PATCH = 32;
-    private static final int HAS_ROUTE = 64;
+    private static final int HAS_COUNTS = 64;
 
     private final Decoder in;
     private final List<OldStamp> stamps = new ArrayList<>();
@@ -39,7 +39,7 @@ final class FormatFour {
         Kind kind = kind(flags & KIND);
         int tag = in.octet();
         Value value = tag == Encoder.PLACEHOLDER ? repeated(placeholders, () -> in.value(tag)) : in.value(tag);
-        if ((flags & HAS_ROUTE) != 0) {
+        if ((flags & HAS_COUNTS) != 0) {
             in.integer();
             in.integer();
         }
