@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.function.IntConsumer;
 import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.process.Fleet;
@@ -68,7 +68,7 @@ public final class Scenario {
         Network network = virtualNetwork();
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             History history = new History();
-            play(network, new EngineBackend(network, seed, history), history, "seed " + seed, _ -> {});
+            play(network, new EngineBackend(network, seed, history), history, "seed " + seed, _ -> true);
         }
     }
 
@@ -82,21 +82,26 @@ public final class Scenario {
         History history = new History();
         EngineBackend backend = new EngineBackend(network, 0, history);
         backend.cluster().hosts().forEach(host -> host.runOn(CoreKind.SECOND));
+        Phrases ofSteps = new Phrases();
+        new HistoryExpectations(ofSteps, backend, new Story(network), history).teach();
         play(network, backend, history, "upgraded at line " + line, next -> {
-            if (next == line) {
-                upgrade.take(backend);
+            if (next.line() == line) {
+                upgrade.takeOnce(backend);
             }
+            // Steps begin anew at an upgrade, so what is said of them no longer applies.
+            return next.line() < line || ofSteps.understand(next).isEmpty();
         });
     }
 
     public void playOnProcesses() throws IOException {
         History history = new History();
         try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {
-            play(backend.network(), backend, history, "on processes", _ -> {});
+            play(backend.network(), backend, history, "on processes", _ -> true);
         }
     }
 
-    private void play(Network network, Backend backend, History history, String where, IntConsumer beforeLine) throws IOException {
+    private void play(Network network, Backend backend, History history, String where, Predicate<Sentence> isPlayed)
+            throws IOException {
         Story story = new Story(network);
         Phrases phrases = new Phrases();
         Actions.teach(phrases, backend, story);
@@ -113,8 +118,9 @@ public final class Scenario {
             backend.onceSettled(() -> {});
             for (int i = 0; i < plot.size(); i++) {
                 current = plot.get(i);
-                beforeLine.accept(current.line());
-                deeds.get(i).run();
+                if (isPlayed.test(current)) {
+                    deeds.get(i).run();
+                }
                 history.requireNoFault();
             }
         } catch (AssertionError | RuntimeException | IOException e) {

@@ -10,7 +10,10 @@ import org.crosswalk.lab.scenario.UpgradePoint.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "upgrade", description = "Plays scenarios on the second core up to each of their transactions, and from there on the third.")
+@Command(
+        name = "upgrade",
+        description =
+                "Plays scenarios on the second core up to each of their transactions, and from there on the third.")
 public final class UpgradeCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "PATH", description = "Scenario files, or folders of them.")
     private List<Path> paths;
@@ -40,7 +43,8 @@ public final class UpgradeCommand implements Callable<Integer> {
                 return;
             }
             if (result.verdict() != Verdict.SAME) {
-                System.out.print(result.verdict() + " " + file + " at line " + line + "\n" + result.detail().indent(5));
+                System.out.print(result.verdict() + " " + file + " at line " + line + "\n"
+                        + result.detail().indent(5));
             }
         }
     }

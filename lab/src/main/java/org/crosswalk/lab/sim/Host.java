@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.upgrade.Conversion;
-import org.crosswalk.store.Store;
 import org.crosswalk.cores.CoreKind;
 import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Engine;
@@ -15,6 +14,7 @@ import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.network.Network;
+import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */

@@ -49,6 +49,7 @@ final class Dossier {
 
     private static final ObjectReader JSON = Peers.JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private static final Duration READ_LIMIT = Duration.ofSeconds(60);
+    private static final int PAGE_ROWS = 100_000;
 
     final Campus campus;
 
@@ -60,6 +61,7 @@ final class Dossier {
     private final List<Bridge> bridges = new ArrayList<>();
     private List<Step.Change> start = List.of();
     private volatile @Nullable Gap openGap;
+    private volatile int pagesOfLargestTable = 1;
 
     Dossier(Campus campus, Peer peer, Peers peers) {
         this.campus = campus;
@@ -205,17 +207,29 @@ final class Dossier {
 
     private List<Step.Change> query() throws IOException {
         List<Table> tables = List.copyOf(peer.tables().values());
-        JsonNode results = client.query(
-                tables.stream().map(table -> "SELECT * FROM " + table.name()).toList());
+        int pages = pagesOfLargestTable;
+        JsonNode results = client.query(tables.stream()
+                .flatMap(table -> IntStream.range(0, pages).mapToObj(page -> pageOf(table, page)))
+                .toList());
         List<Step.Change> rows = new ArrayList<>();
-        for (int index = 0; index < tables.size(); index++) {
-            Table table = tables.get(index);
+        for (int index = 0; index < results.size(); index++) {
+            Table table = tables.get(index / pages);
+            if (index % pages == pages - 1
+                    && results.required(index).required("rows").size() == PAGE_ROWS) {
+                pagesOfLargestTable = pages + 1;
+                return query();
+            }
             for (JsonNode cells : results.required(index).required("rows")) {
                 List<Value> row = row(table, cells);
                 rows.add(new Step.Change(table, Constraints.project(row, table.key()), row));
             }
         }
         return rows;
+    }
+
+    /** The statements of one request read one snapshot, in which the order of a table's rows does not change. */
+    private static String pageOf(Table table, int page) {
+        return "SELECT * FROM %s LIMIT %d OFFSET %d".formatted(table.name(), PAGE_ROWS, page * PAGE_ROWS);
     }
 
     private List<Step.Change> changes(JsonNode step) throws IOException {

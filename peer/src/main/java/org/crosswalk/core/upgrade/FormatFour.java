@@ -45,7 +45,8 @@ final class FormatFour {
         }
         OldStamp source = stamp();
         boolean isMarker = kind != Kind.VALUE && kind != Kind.DEFAULT;
-        return new OldEntry(column, kind, value, isMarker ? stamp() : source, isMarker || (flags & PATCH) != 0, false, 0, false);
+        return new OldEntry(
+                column, kind, value, isMarker ? stamp() : source, isMarker || (flags & PATCH) != 0, false, 0, false);
     }
 
     private static Kind kind(int code) {

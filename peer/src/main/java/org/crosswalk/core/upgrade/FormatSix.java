@@ -37,7 +37,15 @@ final class FormatSix {
         OldStamp reference = (head & HAS_REFERENCE) != 0 ? OldStamp.read(in) : stamp;
         long row = (head & HAS_ROW) != 0 ? in.fixed64() : 0;
         boolean isPatch = (head & PATCH) != 0;
-        OldEntry entry = new OldEntry(column, KINDS.get(head & KIND), value, reference, isPatch, (head & REPLACING) != 0, row, isPatch && (head & BEATS_OTHERS) != 0);
+        OldEntry entry = new OldEntry(
+                column,
+                KINDS.get(head & KIND),
+                value,
+                reference,
+                isPatch,
+                (head & REPLACING) != 0,
+                row,
+                isPatch && (head & BEATS_OTHERS) != 0);
         if (entry.isReplacing() && entry.isOfRow() && entry.kind() == Kind.VALUE) {
             skipAges(in);
         }

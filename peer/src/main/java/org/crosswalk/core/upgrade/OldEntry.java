@@ -11,14 +11,30 @@ import org.crosswalk.value.Value;
  * @param beatsOthers a patch has beaten values for which there is no marker
  */
 record OldEntry(
-        int column, Kind kind, Value value, OldStamp reference, boolean isPatch, boolean isReplacing, long row, boolean beatsOthers) {
+        int column,
+        Kind kind,
+        Value value,
+        OldStamp reference,
+        boolean isPatch,
+        boolean isReplacing,
+        long row,
+        boolean beatsOthers) {
     /** In the place of a column: the row's existence. */
     static final int EXISTS = -1;
 
     private static final long LAST_UNNAMED_ROW = 2;
 
     /** Stored by position. REJECT, ERASE and UNDO are markers, each of which ends what one transaction said in a cell. */
-    enum Kind { VALUE, DEFAULT, REJECT, ERASE, UNDO, LATE_DEFAULT, RECALLED, MOVE }
+    enum Kind {
+        VALUE,
+        DEFAULT,
+        REJECT,
+        ERASE,
+        UNDO,
+        LATE_DEFAULT,
+        RECALLED,
+        MOVE
+    }
 
     static OldEntry typedNull(int column, OldStamp stamp) {
         return new OldEntry(column, Kind.REJECT, Value.NULL, stamp, false, true, 0, false);

@@ -24,11 +24,16 @@ final class OldOrigins {
             return Tau.NONE;
         }
         int origin = Collections.binarySearch(hashes, old.origin(), Integer::compareUnsigned);
-        return origin >= 0 ? Tau.stamp(old.clock(), origin) : Tau.stamp(old.clock(), -1 - origin).previous();
+        return origin >= 0
+                ? Tau.stamp(old.clock(), origin)
+                : Tau.stamp(old.clock(), -1 - origin).previous();
     }
 
     /** The latest transaction that some entries of a write refer to, or none. */
     Tau latest(OldPage.Write write, Predicate<OldEntry> counts) {
-        return write.entries().stream().filter(counts).map(entry -> stamp(entry.reference())).reduce(Tau.NONE, Tau::max);
+        return write.entries().stream()
+                .filter(counts)
+                .map(entry -> stamp(entry.reference()))
+                .reduce(Tau.NONE, Tau::max);
     }
 }

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param widths how many columns each of its tables had then
  * @param memo null if its client gave it no id
  */
-record OldPage(OldStamp stamp, List<Write> writes, Map<Integer, Integer> widths, @Nullable Memo memo) {
+record OldPage(
+        OldStamp stamp,
+        List<Write> writes,
+        Map<Integer, Integer> widths,
+        @Nullable Memo memo) {
     /** @param table a hash of its name, or {@link #FILLS} */
     record Write(int table, List<Value> key, List<OldEntry> entries) {
         /** Such a write says what the placeholder in its key stands for. */
@@ -29,13 +33,17 @@ record OldPage(OldStamp stamp, List<Write> writes, Map<Integer, Integer> widths,
 
         /** Whether it gives the marker's column a value or a NULL, or inserts or deletes its row. */
         private boolean explains(OldEntry marker) {
-            return has(entry -> entry.isOfRow() ? entry.kind() != OldEntry.Kind.RECALLED : entry.column() == marker.column() && entry.setsCell());
+            return has(entry -> entry.isOfRow()
+                    ? entry.kind() != OldEntry.Kind.RECALLED
+                    : entry.column() == marker.column() && entry.setsCell());
         }
 
         private boolean maySpell(Write other) {
             return table == other.table
                     && IntStream.range(0, key.size())
-                            .allMatch(i -> key.get(i).equals(other.key.get(i)) || !key.get(i).isReal() || !other.key.get(i).isReal());
+                            .allMatch(i -> key.get(i).equals(other.key.get(i))
+                                    || !key.get(i).isReal()
+                                    || !other.key.get(i).isReal());
         }
     }
 
@@ -45,7 +53,8 @@ record OldPage(OldStamp stamp, List<Write> writes, Map<Integer, Integer> widths,
         for (int left = in.count(); left > 0; left--) {
             widths.put(in.fixed32(), in.integer());
         }
-        List<Write> completed = writes.stream().map(write -> withNulls(write, writes, stamp)).toList();
+        List<Write> completed =
+                writes.stream().map(write -> withNulls(write, writes, stamp)).toList();
         return new OldPage(stamp, completed, widths, in.hasMore() ? Memo.read(in.text(), in) : null);
     }
 
@@ -58,7 +67,8 @@ record OldPage(OldStamp stamp, List<Write> writes, Map<Integer, Integer> widths,
         for (OldEntry marker : write.entries) {
             if (marker.ends()
                     && !completed.explains(marker)
-                    && (marker.isPatch() || all.stream().noneMatch(other -> other.maySpell(write) && other.explains(marker)))) {
+                    && (marker.isPatch()
+                            || all.stream().noneMatch(other -> other.maySpell(write) && other.explains(marker)))) {
                 completed.entries.add(OldEntry.typedNull(marker.column(), stamp));
             }
         }

@@ -31,13 +31,16 @@ final class OldStore {
         if (stage == UNTOUCHED && batch.get(space(DEFINITION)) != null) {
             batch.forEach(space(LOG), (_, page) -> visitor.accept(FormatFour.read(page)));
         } else {
-            Encoder log = stage == UNTOUCHED || stage == DONE ? space(LOG) : space(SET_ASIDE).octet(LOG);
+            Encoder log = stage == UNTOUCHED || stage == DONE
+                    ? space(LOG)
+                    : space(SET_ASIDE).octet(LOG);
             batch.forEach(log, (_, page) -> visitor.accept(FormatSix.read(page)));
         }
     }
 
     void forEachBlockOfIds(Consumer<Long> visitor) {
-        batch.forEach(space(ID_BLOCK), (key, _) -> visitor.accept(Decoder.ofKey(key).number()));
+        batch.forEach(
+                space(ID_BLOCK), (key, _) -> visitor.accept(Decoder.ofKey(key).number()));
     }
 
     boolean isOffline() {
@@ -46,7 +49,9 @@ final class OldStore {
 
     /** Such a store may lack the end of its log, which then lies with its neighbours. */
     boolean mayLackPages() {
-        return batch.counter("restored") != 0 || batch.counter("recovery stage") != 0 || batch.counter("kept resetting") != 0;
+        return batch.counter("restored") != 0
+                || batch.counter("recovery stage") != 0
+                || batch.counter("kept resetting") != 0;
     }
 
     private static Encoder space(char code) {

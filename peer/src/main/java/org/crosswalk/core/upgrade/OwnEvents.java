@@ -31,7 +31,8 @@ final class OwnEvents {
 
     /** Takes out what a transaction did to an item. */
     List<Event> remove(Item item, Tau stamp) {
-        List<Event> undone = of(item).stream().filter(event -> event.stamp.equals(stamp)).toList();
+        List<Event> undone =
+                of(item).stream().filter(event -> event.stamp.equals(stamp)).toList();
         if (!undone.isEmpty()) {
             of(item).removeAll(undone);
         }
@@ -44,7 +45,11 @@ final class OwnEvents {
             return birth(item);
         }
         Tau named = birthsByOldName.getOrDefault(entry.row(), Tau.NONE);
-        return of(item).stream().anyMatch(event -> event.kind == State.START && event.body.birth().equals(named)) ? named : Tau.NONE;
+        return of(item).stream()
+                        .anyMatch(event ->
+                                event.kind == State.START && event.body.birth().equals(named))
+                ? named
+                : Tau.NONE;
     }
 
     /** That of the own row which has the key now, or none. */
@@ -58,7 +63,9 @@ final class OwnEvents {
     }
 
     Optional<Event> lastEdit(Item item, int column) {
-        return of(item).reversed().stream().filter(event -> event.kind == State.EDIT && event.body.cell(column) != null).findFirst();
+        return of(item).reversed().stream()
+                .filter(event -> event.kind == State.EDIT && event.body.cell(column) != null)
+                .findFirst();
     }
 
     private List<Event> of(Item item) {

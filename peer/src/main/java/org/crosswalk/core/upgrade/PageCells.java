@@ -36,8 +36,11 @@ final class PageCells {
         stamp = origins.stamp(page.stamp());
         for (Write write : page.writes()) {
             for (OldEntry marker : write.entries()) {
-                if (marker.ends() && !isOwn(marker) && !write.has(entry -> entry.column() == marker.column() && !entry.ends())) {
-                    loneMarkers.merge(new Column(write.table(), marker.column()), origins.stamp(marker.reference()), Tau::max);
+                if (marker.ends()
+                        && !isOwn(marker)
+                        && !write.has(entry -> entry.column() == marker.column() && !entry.ends())) {
+                    loneMarkers.merge(
+                            new Column(write.table(), marker.column()), origins.stamp(marker.reference()), Tau::max);
                 }
             }
         }
@@ -62,7 +65,8 @@ final class PageCells {
             if (!entry.isOfRow() && entry.setsCell()) {
                 cells[column] = cell(entry.value(), verb, rel.place(column), saw(item, write, entry));
             } else if (entry.kind() == OldEntry.Kind.DEFAULT) {
-                cells[column] = entry.value().equals(rel.table.columns().get(column).defaultValue())
+                cells[column] = entry.value()
+                                .equals(rel.table.columns().get(column).defaultValue())
                         ? null
                         : cell(entry.value(), verb, rel.place(column), Tau.NONE).with(entry.value(), Cell.Kind.DEFAULT);
             }
@@ -76,15 +80,31 @@ final class PageCells {
             return stamp.previous().txn();
         }
         int column = value.column();
-        Tau marked = origins.latest(write, marker -> marker.ends() && marker.column() == column && (value.clears() || !isOwn(marker)));
+        Tau marked = origins.latest(
+                write, marker -> marker.ends() && marker.column() == column && (value.clears() || !isOwn(marker)));
         Tau earlier = value.clears()
-                ? events.lastEdit(item, column).map(edit -> edit.body().cells()[column].saw()).orElse(Tau.NONE)
+                ? events.lastEdit(item, column)
+                        .map(edit -> edit.body().cells()[column].saw())
+                        .orElse(Tau.NONE)
                 : Tau.NONE;
         return Tau.max(Tau.max(marked, earlier), loneMarkers.getOrDefault(new Column(write.table(), column), Tau.NONE));
     }
 
     Cell cell(Value value, Cell.Verb verb, int place, Tau saw) {
-        Cell.Kind kind = value instanceof Value.Null ? Cell.Kind.NULL : Unknown.BLANK.is(value) ? Cell.Kind.PLACEHOLDER : Cell.Kind.ENTERED;
-        return new Cell(value, kind, verb, stamp, stamp, Stamps.of(stamp), Stamps.of(stamp), plan.atlas.taint(plan.self), Route.of(place), saw, null);
+        Cell.Kind kind = value instanceof Value.Null
+                ? Cell.Kind.NULL
+                : Unknown.BLANK.is(value) ? Cell.Kind.PLACEHOLDER : Cell.Kind.ENTERED;
+        return new Cell(
+                value,
+                kind,
+                verb,
+                stamp,
+                stamp,
+                Stamps.of(stamp),
+                Stamps.of(stamp),
+                plan.atlas.taint(plan.self),
+                Route.of(place),
+                saw,
+                null);
     }
 }

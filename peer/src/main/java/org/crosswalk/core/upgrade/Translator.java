@@ -90,7 +90,10 @@ final class Translator {
                 if (write.has(entry -> entry.isOfRow() && entry.isValue())) {
                     insert();
                 } else {
-                    write.entries().stream().filter(OldEntry::setsCell).findFirst().ifPresent(this::update);
+                    write.entries().stream()
+                            .filter(OldEntry::setsCell)
+                            .findFirst()
+                            .ifPresent(this::update);
                 }
             }
         }
@@ -98,8 +101,12 @@ final class Translator {
         private void insert() {
             Tau birth = stamp.inRound(edit);
             events.name(page.rowOf(edit), birth);
-            Cell exists = cells.cell(new Value.Bool(true), Cell.Verb.INSERT, item.rel().place(item.rel().key[0]), Tau.NONE);
-            log(State.START, new Claim(birth, exists, List.of(), stamp, 0, 0, Tau.NONE, cells.of(item, write, Cell.Verb.INSERT)), Tau.NONE);
+            Cell exists = cells.cell(
+                    new Value.Bool(true), Cell.Verb.INSERT, item.rel().place(item.rel().key[0]), Tau.NONE);
+            log(
+                    State.START,
+                    new Claim(birth, exists, List.of(), stamp, 0, 0, Tau.NONE, cells.of(item, write, Cell.Verb.INSERT)),
+                    Tau.NONE);
         }
 
         private void update(OldEntry first) {
@@ -108,26 +115,45 @@ final class Translator {
             if (first.namesRow()) {
                 seen = first.isPatch() ? origins.stamp(first.reference()) : origins.latest(write, OldEntry::ends);
             }
-            Cell.Verb verb = birth.isSome() || (first.isValue() && !first.isPatch()) ? Cell.Verb.UPDATE : Cell.Verb.CORRECTION;
-            log(State.EDIT, Claim.patch(birth, write.has(OldEntry::travels) ? 0 : Claim.STAYS_HERE, cells.of(item, write, verb)), seen);
+            Cell.Verb verb =
+                    birth.isSome() || (first.isValue() && !first.isPatch()) ? Cell.Verb.UPDATE : Cell.Verb.CORRECTION;
+            log(
+                    State.EDIT,
+                    Claim.patch(
+                            birth, write.has(OldEntry::travels) ? 0 : Claim.STAYS_HERE, cells.of(item, write, verb)),
+                    seen);
         }
 
         private void delete() {
-            List<OldEntry> markers = write.entries().stream().filter(entry -> entry.isOfRow() && entry.ends()).toList();
+            List<OldEntry> markers = write.entries().stream()
+                    .filter(entry -> entry.isOfRow() && entry.ends())
+                    .toList();
             if (markers.isEmpty()) {
                 return;
             }
             Tau seen = origins.latest(write, markers::contains);
-            Tau birth = markers.stream().filter(cells::isOwn).map(marker -> events.birth(item, marker)).reduce(Tau.NONE, Tau::max);
-            Claim body = markers.stream().anyMatch(OldEntry::travels) ? bare(birth, seen, 0) : bare(birth, Tau.NONE, Claim.STAYS_HERE);
+            Tau birth = markers.stream()
+                    .filter(cells::isOwn)
+                    .map(marker -> events.birth(item, marker))
+                    .reduce(Tau.NONE, Tau::max);
+            Claim body = markers.stream().anyMatch(OldEntry::travels)
+                    ? bare(birth, seen, 0)
+                    : bare(birth, Tau.NONE, Claim.STAYS_HERE);
             log(State.ERASE, body, markers.stream().allMatch(OldEntry::namesRow) ? seen : Tau.NONE);
         }
 
         /** A fill with a placeholder only kept a row's name, which the directory does now. */
         private void fill(OldEntry entry) {
             if (entry.isValue() && entry.value().isReal()) {
-                Cell fill = cells.cell(entry.value(), Cell.Verb.CORRECTION, item.rel().place(Binding.OFFER), cells.saw(item, write, entry));
-                log(State.EDIT, new Mark(Binding.BIRTH, Binding.OFFER, fill).asClaim(Binding.WIDTH, Tau.NONE), entry.namesRow() ? stamp : Tau.NONE);
+                Cell fill = cells.cell(
+                        entry.value(),
+                        Cell.Verb.CORRECTION,
+                        item.rel().place(Binding.OFFER),
+                        cells.saw(item, write, entry));
+                log(
+                        State.EDIT,
+                        new Mark(Binding.BIRTH, Binding.OFFER, fill).asClaim(Binding.WIDTH, Tau.NONE),
+                        entry.namesRow() ? stamp : Tau.NONE);
             }
         }
 
@@ -143,7 +169,8 @@ final class Translator {
 
         private void restore(int column) {
             events.lastEdit(item, column).ifPresent(earlier -> {
-                Mark value = new Mark(earlier.body().birth(), column, earlier.body().cells()[column]);
+                Mark value =
+                        new Mark(earlier.body().birth(), column, earlier.body().cells()[column]);
                 send(new Event(earlier.stamp(), State.EDIT, value.asClaim(item.rel().width, Tau.NONE), earlier.seen()));
             });
         }
@@ -162,11 +189,15 @@ final class Translator {
         private void send(Event event) {
             Rel rel = item.rel();
             if (event.kind() == State.START
-                    && IntStream.range(0, rel.key.length).anyMatch(i -> needsLookUp(rel.key[i], item.key().get(i)))) {
+                    && IntStream.range(0, rel.key.length)
+                            .anyMatch(i -> needsLookUp(rel.key[i], item.key().get(i)))) {
                 lookedUp.add(item);
             }
             Tau birth = event.body().birth();
-            if (birth.isSome() && !rel.isBindings && !lookedUp.contains(item) && !needsLookUp(event.body().cells())) {
+            if (birth.isSome()
+                    && !rel.isBindings
+                    && !lookedUp.contains(item)
+                    && !needsLookUp(event.body().cells())) {
                 changes.add(Change.own(rel, item.key(), stamp, event.kind(), event.body(), edit));
                 return;
             }
@@ -177,7 +208,8 @@ final class Translator {
         }
 
         private boolean needsLookUp(Cell[] values) {
-            return IntStream.range(0, values.length).anyMatch(column -> values[column] != null && needsLookUp(column, values[column].value()));
+            return IntStream.range(0, values.length)
+                    .anyMatch(column -> values[column] != null && needsLookUp(column, values[column].value()));
         }
 
         /** An old name of a placeholder does, and so does a reference to a row that may have its id by a binding. */
