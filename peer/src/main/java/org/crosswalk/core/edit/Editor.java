@@ -175,7 +175,11 @@ public final class Editor implements VisibleRows {
                         saw(shown.binding.offers(draft.spelled[c])));
                 add(
                         plan.bindings,
-                        Binding.keyOf(draft.spelled[c]),
+                        Binding.keyOf(
+                                draft.base != null
+                                                && Unknown.SHARED.is(draft.base.values()[c])
+                                        ? draft.base.values()[c]
+                                        : draft.spelled[c]),
                         State.EDIT,
                         new Mark(Binding.BIRTH, Binding.OFFER, fill).asClaim(Binding.WIDTH, Tau.NONE));
             }
@@ -256,12 +260,27 @@ public final class Editor implements VisibleRows {
         Cell[] cleared = new Cell[rel.width];
         for (int c = 0; c < cells.length; c++) {
             Cell old = draft.typed.get(c) || draft.base == null ? null : draft.base.winner(c);
+            Value value = draft.spelled[c];
+            if (old != null
+                    && moved != null
+                    && draft.base != null
+                    && rel.naming != null
+                    && !draft.hasTyped(rel.naming)
+                    && old.route().size() > 1
+                    && !rel.isName(c)) {
+                // It keeps its name, and so the values of others.
+                old = draft.base.cells().get(c).stream()
+                        .filter(cell -> cell.route().size() == 1)
+                        .findFirst()
+                        .orElse(null);
+                value = old == null ? value : old.value();
+            }
             if (rel.keyPlace[c] < 0 && (old == null ? draft.typed.get(c) : old.kind() != Cell.Kind.DEFAULT)) {
                 Tau saw = merging.isEmpty() || merging.getFirst().values()[c].equals(draft.values[c])
                         ? Tau.NONE
                         : saw(merging.getFirst().cells().get(c));
                 cells[c] = cell(
-                        draft.spelled[c],
+                        value,
                         Cell.Verb.INSERT,
                         old != null && moved != null ? old.age() : stamp,
                         rel.place(c),
@@ -302,6 +321,9 @@ public final class Editor implements VisibleRows {
                 .map(witness -> witness.claim().support().age())
                 .max(Tau::compareTo)
                 .orElseThrow();
+        if (row.own() instanceof Image.Piece own && !row.parts().contains(own)) {
+            erase(draft.rel, own, Tau.NONE);
+        }
         for (Image.Piece part : row.parts()) {
             Value id = shown.binding.local(part.key().getFirst());
             boolean staysNamed = draft.rel.naming != null

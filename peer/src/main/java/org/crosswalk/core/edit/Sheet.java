@@ -2,6 +2,7 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.KeyedEdit;
 import org.crosswalk.core.meaning.Plan;
@@ -221,7 +223,10 @@ public final class Sheet {
             draft(held);
         }
         if (find(rel, key) instanceof Draft draft) {
-            update(draft, cells);
+            Image unhidden = all.row(rel, key);
+            update(
+                    draft,
+                    Maps.filterEntries(cells, cell -> !isRepeated(draft, unhidden, cell.getKey(), cell.getValue())));
         } else {
             insert(rel, cells);
         }
@@ -335,6 +340,12 @@ public final class Sheet {
                     () -> child.rel.table.describe(declared.columns(), old) + " still refers to " + declared.parent()));
         } else if (action != Table.Action.NO_ACTION) {
             parent.released.addAll(spelled);
+            if (child.base != null) {
+                child.base
+                        .cells()
+                        .get(columns[0])
+                        .forEach(cell -> parent.released.add(shown.binding.local(cell.value())));
+            }
             if (parent.isDeleted && action == Table.Action.CASCADE) {
                 child.isDeletedByAction = true;
                 change(child, null);
@@ -343,5 +354,14 @@ public final class Sheet {
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
             }
         }
+    }
+
+    /** An upsert names all cells of its row. One that repeats an entered value, with no other waiting behind a hold, is no news. */
+    private static boolean isRepeated(Draft draft, @Nullable Image unhidden, int column, Value value) {
+        return draft.base != null
+                && unhidden != null
+                && draft.values[column].equals(value)
+                && unhidden.values()[column].equals(value)
+                && (value instanceof Value.Null || draft.base.winner(column).kind() == Cell.Kind.ENTERED);
     }
 }

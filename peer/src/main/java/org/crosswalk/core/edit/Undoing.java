@@ -23,6 +23,7 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
@@ -66,6 +67,7 @@ public final class Undoing {
                 .toList();
         require(!taken.isEmpty(), "nothing of it is left");
         taken.forEach(change -> requireNothingSince(change, taken));
+        taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
             changes.add(Change.own(
@@ -209,5 +211,26 @@ public final class Undoing {
                         .tables()
                         .anyMatch(table ->
                                 plan.atlas.acceptsDeletes(table, cell.author().origin(), plan.self));
+    }
+
+    /** Copies of an update may have come back. They go only after the undo, so the constraints would not miss a value in time. */
+    private void requireValuesLeft(Change change) {
+        Image row = change.kind == State.EDIT && !change.rel.isBindings ? shown.row(change.rel, change.row) : null;
+        for (int c = 0; row != null && row.parts().size() == 1 && c < change.rel.width; c++) {
+            int column = c;
+            Table.Column declared = change.rel.table.columns().get(c);
+            Editor.require(
+                    !declared.notNull()
+                            || change.rel.isName(c)
+                            || change.rel.mayBeUnknown[c]
+                            || change.body.cell(c) == null
+                            || change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL
+                            || row.cells().get(c).stream()
+                                    .anyMatch(cell -> !cell.age().equals(target) && cell.kind() != Cell.Kind.NULL)
+                            || item(change).stateAt(target.previous()).marks.stream()
+                                    .anyMatch(mark -> mark.column() == column),
+                    "not_null",
+                    () -> change.rel.table.name() + "." + declared.name() + " must not be NULL");
+        }
     }
 }

@@ -20,7 +20,10 @@ public final class Binding {
     /** What {@link Directory} has bound it to. */
     static final int FOUND = 3;
 
-    public static final int WIDTH = 4;
+    /** Has a value while its fill has lost its row. */
+    static final int LOST = 4;
+
+    public static final int WIDTH = 5;
     /** Of rows that nobody has inserted. */
     public static final Tau BIRTH = Tau.stamp(1, 0);
 
@@ -121,7 +124,7 @@ public final class Binding {
         return item == null
                 ? List.of()
                 : item.patches.stream()
-                        .map(patch -> patch.cells()[FOUND])
+                        .map(patch -> patch.cell(FOUND))
                         .filter(Objects::nonNull)
                         .sorted(Comparator.comparing(Cell::value, FIRMEST_FIRST))
                         .toList();
@@ -252,5 +255,10 @@ public final class Binding {
             }
         }
         return found;
+    }
+
+    /** The own fills of an item, if {@link Directory} has found that they have lost their row. */
+    static List<Mark> lostFills(State item) {
+        return item.inputs.stream().anyMatch(input -> input.claim().cell(LOST) != null) ? item.marks : List.of();
     }
 }

@@ -111,7 +111,7 @@ public record Claim(
 
     /** Whether readers can see what it gives. */
     public boolean isForReaders() {
-        return !is(LATE | NAME);
+        return !is(NAME);
     }
 
     /** The body of this claim's end. It keeps the route, for notices, and the root only if that was deleted. */

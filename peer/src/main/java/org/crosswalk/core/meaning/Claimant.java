@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Expression.Literal;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ final class Claimant {
     private @Nullable List<Value> guards;
     private @Nullable Home home;
     private boolean isReturn;
+    private boolean movesHome;
 
     /** Of the anchor's supports, one speaks for each spelling and taint: if possible, one that did not come from the target. */
     static void give(Speaker speaker, Tables tables, Target target, Match match, @Nullable Life ghost) {
@@ -127,8 +130,18 @@ final class Claimant {
         boolean hasHomesKey = home != null && speaker.plan.seal.matches(home.key(), key);
         boolean hasOwnId = !target.gathers
                 && Collections.disjoint(target.identity, target.atom.table().key());
-        translation.isReturn = isReturn = !target.combines && comesBack(home != null && (hasOwnId || hasHomesKey));
-        if (isReturn && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(home, key))) {
+        boolean mayReturn = !target.combines && !isNewSibling();
+        movesHome = mayReturn
+                && home != null
+                && home.canMove()
+                && !hasOwnId
+                && !hasHomesKey
+                && !target.gathers
+                && hasBeenThere(target, witness)
+                && target.identity.stream().anyMatch(this::isCorrectedKey);
+        translation.isReturn =
+                isReturn = movesHome || (mayReturn && comesBack(home != null && (hasOwnId || hasHomesKey)));
+        if (isReturn && !movesHome && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(home, key))) {
             speaker.stop(rule);
         }
         if (isReturn && home == null) {
@@ -184,11 +197,7 @@ final class Claimant {
         boolean isEcho = hasBeenThere(target, witness);
         for (int column : isEcho && (hasHomesKey || ghost != null) ? List.<Integer>of() : target.identity) {
             Translation.Result result = translation.identity(column);
-            if (ghost == null
-                    && !hasHomesKey
-                    && !result.isEcho()
-                    && !result.cell().isInsert()
-                    && !isOnlyRenamed(target.formulas[column])) {
+            if (ghost == null && !hasHomesKey && isCorrectedKey(column)) {
                 return false;
             }
             isEcho |= result.isEcho() && !result.cause().route().isReturned && home != null;
@@ -261,6 +270,9 @@ final class Claimant {
                 send(formula, isReturn ? homeOf(formula, to) : to, said);
             }
         }
+        if (movesHome) {
+            sendKey(to, said);
+        }
         said.forEach((address, cells) -> give(
                 address,
                 isReturn || ghost != null
@@ -315,7 +327,7 @@ final class Claimant {
                 isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula) : Map.of();
         for (Translation.Result result : results) {
             Cell cell = result.cell();
-            boolean mayReturn = cell.kind() != Cell.Kind.NULL && (ghost == null || cell.isCorrection());
+            boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula);
             if (!result.isEcho() && (!isReturn || (mayReturn && !wentElsewhere(cell, to, standing)))) {
                 cells.add(cell);
             } else if (!isReturn
@@ -383,7 +395,8 @@ final class Claimant {
             for (Cell cell = (claim.member().isNone() ? claim : claim.datedBy(claim.member())).cell(formula.column());
                     cell != null;
                     cell = cell.next()) {
-                if (translation.stands(cell, formula)) {
+                if (translation.stands(cell, formula)
+                        && !(translation.isClearedSince(formula, cell) && !speaker.saidLast(given))) {
                     standing = standing.isEmpty() ? new LinkedHashMap<>(2) : standing;
                     standing.merge(
                             address,
@@ -408,7 +421,7 @@ final class Claimant {
             cells.removeIf(cell -> Unknown.BLANK.is(cell.value()));
         }
         if (ghost != null) {
-            cells.removeIf(cell -> !cell.isCorrection()
+            cells.removeIf(cell -> !isKept(cell, formula)
                     || (Tau.max(ghost.left, cell.age()).isBefore(rule.changed) && !speaker.hasSent(target.peer, cell)));
             cells.addAll(isReturn || ghost.left.isBefore(rule.added) ? List.of() : translation.undoneSince(formula));
         }
@@ -436,8 +449,7 @@ final class Claimant {
             homes.replaceAll(Home::asSource);
         }
         if (!target.keepsKeys) {
-            homes.replaceAll(one ->
-                    new Home(one.table(), one.birth(), speaker.plan.seal.closeForItsPeer(one.key()), one.isOriginal()));
+            homes.replaceAll(one -> one.withKey(speaker.plan.seal.closeForItsPeer(one.key())));
         }
         if (!guards().isEmpty()) {
             homes.add(new Home(Home.GUARDS, Tau.NONE, guards(), false));
@@ -452,7 +464,24 @@ final class Claimant {
         }
         Tau latest = Tau.NONE;
         for (Image.Witness other : row(target.anchor).witnesses()) {
-            latest = target.gathers || hasBeenThere(target, other) ? latest : Tau.max(latest, other.latest());
+            latest = target.gathers
+                            || hasBeenThere(target, other)
+                            || (other != witness
+                                    && other.claim().root().origin() == target.peer
+                                    && target.peer != speaker.plan.self)
+                    ? latest
+                    : Tau.max(latest, other.latest());
+            latest = target.gathers
+                            || hasBeenThere(target, other)
+                            || row(target.anchor).rel().isParent
+                            || other.claim().is(Claim.DEDUCED)
+                    ? latest
+                    : Tau.max(latest, other.statement().members().last().txn());
+        }
+        for (int atom = 0; atom < rule.body.size() && latest.isSome() && !target.isCounted; atom++) {
+            latest = target.isGuard[atom] && row(atom).own() != null
+                    ? Tau.max(latest, row(atom).life().birth.txn())
+                    : latest;
         }
         boolean isOfAnotherBirth =
                 !witness.claim().birth().equals(witness.part().life().birth)
@@ -532,12 +561,18 @@ final class Claimant {
     }
 
     private Home homeHere(int atom, Image.Piece part) {
+        boolean isOwn = atom == target.anchor && witness.statement().isOwn();
+        List<Value> key = isOwn ? witness.storedKey() : part.key();
         boolean isOpen = true;
-        for (int i = 0; i < part.key().size(); i++) {
-            isOpen &= !part.key().get(i).isReal() || match.join().isKeySelected[atom][i];
+        for (int i = 0; i < key.size(); i++) {
+            isOpen &= !key.get(i).isReal() || match.join().isKeySelected[atom][i];
         }
         return new Home(
-                rule.tables[atom], part.life().birth, isOpen ? part.key() : speaker.plan.seal.close(part.key()), true);
+                rule.tables[atom],
+                part.life().birth,
+                isOpen ? key : speaker.plan.seal.close(key),
+                true,
+                isOwn && row(atom).rel().canMove);
     }
 
     /** A parent, and the rows that it is a copy of, are homes too. It is not supported in return, unless it was gathered. */
@@ -549,7 +584,14 @@ final class Claimant {
             return route;
         }
         boolean wasGathered = parent.life().route.wasIn(target.place());
-        for (int i = -1; i < parent.life().homes.size(); i++) {
+        boolean isGatheredFurtherOn = !wasGathered
+                && parent.support().latest().isNone()
+                && parent.life().isLive()
+                && parent.life()
+                        .route
+                        .tables()
+                        .anyMatch(table -> table != rule.tables[atom] && atlas.supports(target.table, table));
+        for (int i = isGatheredFurtherOn ? 0 : -1; i < parent.life().homes.size(); i++) {
             int table = i < 0 ? rule.tables[atom] : parent.life().homes.get(i).table();
             if ((i < 0 || parent.life().homes.get(i).isOriginal()) && isRemembered(table)) {
                 if (Home.in(homes, table) == null) {
@@ -688,6 +730,76 @@ final class Claimant {
                     speaker.erase(new Given(
                             target.peer, target.id, to.key, translation.subject(), line, speaker.source(line), body));
                 }
+            }
+        }
+    }
+
+    /**
+     * A ghost sends corrections. If it was deleted only here, or moved to this row by a correction, it also leaves the values that it gave,
+     * but for those of own rows that are gone.
+     */
+    private boolean isKept(Cell cell, Target.Formula formula) {
+        if (cell.isCorrection() || ghost == null) {
+            return true;
+        }
+        return cell.kind() == Cell.Kind.ENTERED
+                && (ghost.isHidden
+                        || target.references.stream()
+                                .anyMatch(spot ->
+                                        translation.read(spot).getFirst().isCorrection()))
+                && (cell.author().origin() != speaker.plan.self
+                        || formula.owners().stream()
+                                .allMatch(spot -> speaker.tables.current(row(spot.atom())) instanceof Image now
+                                        && now.life().isLive()));
+    }
+
+    /** Its row came from the rows that other heads return to, and has since got a value for this head. That is for a row of its own. */
+    private boolean isNewSibling() {
+        return !target.rivals.isEmpty()
+                && home != null
+                && ghost == null
+                && row(target.anchor).witnesses().stream()
+                        .allMatch(other -> !(Home.in(other.claim().homes(), target.table) instanceof Home theirs)
+                                || isRivals(theirs))
+                && Arrays.stream(target.formulas)
+                        .filter(formula -> formula != null && formula.place() != target.place())
+                        .flatMap(formula -> formula.owners().stream())
+                        .flatMap(spot -> translation.read(spot).stream())
+                        .anyMatch(cell -> cell.kind().compareTo(Cell.Kind.REPLACED) >= 0
+                                && !cell.route().touches(target.table));
+    }
+
+    private boolean isRivals(Home other) {
+        return !Seal.isSealed(other.key())
+                && target.rivals.stream()
+                        .anyMatch(term -> other.key()
+                                .get(target.atom.table().key().indexOf(term.column()))
+                                .equals(((Literal) term.value()).value()));
+    }
+
+    private boolean isCorrectedKey(int column) {
+        Translation.Result result = translation.identity(column);
+        return !result.isEcho() && !result.cell().isInsert() && !isOnlyRenamed(target.formulas[column]);
+    }
+
+    /** The parts of the key that differ from its home's. They all belong to the latest correction of it. */
+    private void sendKey(Address to, Map<Address, Cell[]> said) {
+        Cell latest = target.identity.stream()
+                .filter(this::isCorrectedKey)
+                .map(column -> translation.identity(column).cell())
+                .max(Comparator.comparing(Cell::age))
+                .orElseThrow();
+        for (int column : target.identity) {
+            Value value = translation.identity(column).cell().value();
+            if (Seal.isSealed(to.key)
+                    || !Unknown.usual(to.key.get(target.atom.table().key().indexOf(column)))
+                            .equals(Unknown.usual(value))) {
+                say(
+                        to,
+                        target.formulas[column],
+                        new ArrayList<>(List.of(latest.with(value, Cell.Kind.ENTERED)
+                                .by(latest.route().flagged(true, false), latest.taint()))),
+                        said);
             }
         }
     }

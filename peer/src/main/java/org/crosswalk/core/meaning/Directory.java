@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,8 @@ final class Directory {
     /** The rows before any two are merged by a binding. */
     private final Tables unbound;
 
+    private final List<Value> formerIds = new ArrayList<>(0);
+
     Directory(Speaker speaker) {
         this.speaker = speaker;
         plan = speaker.plan;
@@ -35,6 +38,9 @@ final class Directory {
             State state = world.sibling(rel, speaker.key);
             Value spelled = speaker.key.getFirst();
             findHolder(Unknown.CODE.is(spelled) ? lookUpOrCreate(spelled, state) : spelled, state);
+        }
+        if (plan.owners.contains(rel) && Unknown.canBeBound(speaker.key.getFirst())) {
+            reportLostFills(row);
         }
         if (rel.isBindings) {
             unify(Binding.found(world.sibling(rel, speaker.key).live(rel)), 0);
@@ -120,6 +126,9 @@ final class Directory {
                                 .before(entries == null ? null : entries.next()));
                 id = chosen;
             }
+        }
+        for (Cell entry = entries == null ? null : entries.next(); entry != null; entry = entry.next()) {
+            formerIds.add(entry.value());
         }
         if (entries != null) {
             speaker.bind(plan.self, code, Binding.ID, entries, speaker.source(Binding.ID));
@@ -382,5 +391,31 @@ final class Directory {
         return parent != null
                 && parent.witnesses().stream()
                         .anyMatch(witness -> !witness.claim().birth().equals(Binding.BIRTH));
+    }
+
+    /** A fill is lost if it was made after its row had left, or if that row goes on under another id. */
+    private void reportLostFills(@Nullable Image row) {
+        List<Value> ids =
+                new ArrayList<>(row == null ? List.of(unbound.binding.local(speaker.key.getFirst())) : List.of());
+        ids.addAll(formerIds);
+        for (Value id : ids) {
+            List<Mark> fills = world.state(plan.bindings, Binding.keyOf(id)).marks;
+            List<Image.Piece> ghosts = fills.isEmpty() || speaker.tables.row(rel, List.of(id)) != null
+                    ? List.of()
+                    : unbound.ghosts(rel, List.of(id));
+            Life ghost = ghosts.isEmpty() ? null : ghosts.getFirst().life();
+            if (ghost != null
+                    && !ghost.isDeleted
+                    && (fills.getLast().stamp().isAfter(ghost.left)
+                            || unbound.goesOnElsewhere(rel, ghost)
+                            || (row != null && row.life().births.any(ghost.births::has)))) {
+                speaker.bind(
+                        plan.self,
+                        id,
+                        Binding.LOST,
+                        Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
+                        speaker.source(Binding.LOST));
+            }
+        }
     }
 }

@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key as it is stored there, or sealed by {@link Seal} if no mapping has selected it
  * @param isOriginal the other row is a copy of it, and was not gathered from it
+ * @param canMove it is an original that was entered there and that nothing can refer to, so a correction may give it another key
  */
-public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
+public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, boolean canMove) {
+    Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
+        this(table, birth, key, isOriginal, false);
+    }
+
     /** In the place of a table: the key is the hashes of the guard rows that the other rests on. */
     static final int GUARDS = Places.NO_TABLE;
 
@@ -32,6 +37,7 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
                         && table == home.table
                         && birth.equals(home.birth)
                         && isOriginal == home.isOriginal
+                        && canMove == home.canMove
                         && key.equals(home.key));
     }
 
@@ -42,5 +48,9 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal) {
 
     Home asSource() {
         return isOriginal ? new Home(table, birth, key, false) : this;
+    }
+
+    Home withKey(List<Value> other) {
+        return new Home(table, birth, other, isOriginal, canMove);
     }
 }

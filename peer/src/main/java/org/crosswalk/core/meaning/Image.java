@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
@@ -20,6 +21,13 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
     public record Witness(Piece part, Statement statement) {
         public Claim claim() {
             return statement.claim();
+        }
+
+        /** The key that it was inserted under. A correction may have given an own row another since. */
+        public List<Value> storedKey() {
+            return statement.isOwn() && !claim().homes().isEmpty()
+                    ? claim().homes().getFirst().key()
+                    : part.key();
         }
 
         Tau latest() {
@@ -43,11 +51,13 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return witnesses.getFirst().claim();
     }
 
-    /** The part that was inserted here, or null. */
+    /** The part that was inserted here, under the key that it was given then; or null. */
     public @Nullable Piece own() {
         for (Witness witness : witnesses) {
             if (witness.statement.isOwn()) {
-                return witness.part;
+                return witness.claim().homes().isEmpty()
+                        ? witness.part
+                        : new Piece(witness.storedKey(), witness.part.life);
             }
         }
         return null;
@@ -75,5 +85,15 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             first = cell.age().isBefore(first.age()) ? cell : first;
         }
         return first;
+    }
+
+    Image withCellsOf(Image other, int[] columns) {
+        List<List<Cell>> mixed = new ArrayList<>(cells);
+        Value[] winners = values.clone();
+        for (int column : columns) {
+            mixed.set(column, other.cells.get(column));
+            winners[column] = other.values[column];
+        }
+        return new Image(rel, parts, witnesses, mixed, winners);
     }
 }

@@ -30,6 +30,8 @@ public final class Life {
     public boolean isHidden;
     /** It was deleted at its origin. */
     boolean isDead;
+    /** An own row whose key has been corrected. It takes all edits here, and shows under the new key. */
+    boolean isRekeyed;
     /** Those that it began with. */
     List<Home> homes = List.of();
 
@@ -78,6 +80,11 @@ public final class Life {
                 || isDeleted != other.isDeleted
                 || isDead != other.isDead
                 || isHidden != other.isHidden
+                || isRekeyed != other.isRekeyed
+                || (isRekeyed
+                        && !(patches.equals(other.patches)
+                                && marks.equals(other.marks)
+                                && statements.equals(other.statements)))
                 || statements.size() != other.statements.size()
                 || !homes.equals(other.homes)
                 || !route.equals(other.route)) {
@@ -92,7 +99,14 @@ public final class Life {
                                     mine.claim(),
                                     theirs.claim(),
                                     mine.claim().latest().isNone() ? rel.isRead : isRead)
-                            && (mine.members().equals(theirs.members()) || !isDisputed(rel)))) {
+                            && (mine.members().equals(theirs.members())
+                                    || ((rel.isParent
+                                                    || mine.claim().is(Claim.DEDUCED)
+                                                    || mine.members()
+                                                            .last()
+                                                            .equals(theirs.members()
+                                                                    .last()))
+                                            && !isDisputed(rel))))) {
                 return false;
             }
         }

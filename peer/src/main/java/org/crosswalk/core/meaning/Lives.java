@@ -42,13 +42,20 @@ final class Lives {
                                 : input.births().only(birth -> counts(input, birth)));
             }
         }
+        List<Life> rekeyed = List.of();
+        for (Life old : state.settled) {
+            if (rel.canMove && inputs.size() > 1 && isRekeyed(old)) {
+                rekeyed = State.plus(rekeyed, old);
+                supported = supported.only(birth -> !old.births.has(birth));
+            }
+        }
         List<Life> lives = new ArrayList<>(state.settled.size() + 1);
         if (supported.size() > 0) {
             lives.add(live(supported));
         }
         int plainGhosts = 0;
         for (Life old : state.settled) {
-            Life ghost = goesOn(old, supported) ? null : ghost(old);
+            Life ghost = goesOn(old, supported) ? null : ghost(old, rekeyed.contains(old));
             if (ghost != null
                     && !ghost.statements.isEmpty()
                     && (ghost.isHidden
@@ -61,12 +68,11 @@ final class Lives {
         return lives;
     }
 
-    /** A mention neither keeps nor brings back a row that was deleted at its origin. It begins another. */
+    /** A row that was deleted at its origin comes back only with its first birth, and a mention does not keep it. */
     private boolean goesOn(Life old, Stamps supported) {
         return old.births.any(birth -> supported.has(birth)
-                && ((!old.isDead && !state.buried.has(old.birth))
-                        || birth.equals(old.birth)
-                        || !isOnlyMentioned(birth)));
+                && (birth.equals(old.birth)
+                        || (!old.isDead && !(state.buried.has(old.birth) && isOnlyMentioned(birth)))));
     }
 
     private boolean isOnlyMentioned(Tau birth) {
@@ -167,8 +173,9 @@ final class Lives {
                 && life.route.tables().count() == 2;
     }
 
-    private Life ghost(Life old) {
+    private Life ghost(Life old, boolean isRekeyed) {
         Life ghost = new Life();
+        ghost.isRekeyed = isRekeyed;
         ghost.birth = old.birth;
         ghost.births = old.births;
         ghost.homes = old.homes;
@@ -181,17 +188,18 @@ final class Lives {
                     && input.isOf(old.births)
                     && rel.trusts(input.claim().support())) {
                 ghost.statements.add(lessErased(input));
-                ghost.isHidden |= !input.isOwn();
-                ghost.isDead |= input.isOwn();
+                ghost.isHidden |= !isRekeyed && !input.isOwn();
+                ghost.isDead |= !isRekeyed && input.isOwn();
             }
         }
-        if (!ghost.isHidden) {
+        if (!ghost.isHidden && !isRekeyed) {
             rel.authors.tainted(old.statements).stream()
                     .filter(last -> !last.isOwn())
                     .forEach(ghost.statements::add);
         }
-        ghost.isDead =
-                (ghost.isDead || old.isDead || hasNoOtherWayOut(old) || state.buried.has(old.birth)) && !ghost.isHidden;
+        ghost.isDead = (ghost.isDead || old.isDead || hasNoOtherWayOut(old) || state.buried.has(old.birth))
+                && !ghost.isHidden
+                && !isRekeyed;
         ghost.isDeleted = !state.erasures.isEmpty()
                 && ghost.statements.stream().noneMatch(one -> one.births().any(birth -> counts(one, birth)));
         attachEdits(ghost);
@@ -216,9 +224,7 @@ final class Lives {
     /** A delete ends this peer's edits too, but for corrections that may have gone home. */
     private void attachEdits(Life life) {
         for (Statement input : inputs) {
-            if (!input.claim().exists()
-                    && input.isOf(life.births)
-                    && !(life.isLive() && input.claim().is(Claim.LATE))) {
+            if (!input.claim().exists() && input.isOf(life.births)) {
                 life.patches = State.plus(life.patches, input.claim());
             }
         }
@@ -413,6 +419,25 @@ final class Lives {
                     && cell.kind() == Cell.Kind.ENTERED
                     && !cell.value().equals(said.value())) {
                 return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a return gives one of an own row's key columns a value that beats the insert. */
+    private boolean isRekeyed(Life old) {
+        for (Statement own : inputs) {
+            if (own.isOwn() && own.isOf(old.births) && counts(own, own.claim().birth())) {
+                for (Statement patch : inputs) {
+                    for (int column : rel.key) {
+                        if (!patch.claim().exists()
+                                && patch.isOf(old.births)
+                                && patch.claim().cell(column) instanceof Cell cell
+                                && rel.beatsInsert(cell, own.claim().support())) {
+                            return true;
+                        }
+                    }
+                }
             }
         }
         return false;

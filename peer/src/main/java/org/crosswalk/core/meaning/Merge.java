@@ -32,7 +32,10 @@ final class Merge {
         Value[] values = new Value[rel.width];
         for (int c = 0; c < rel.width; c++) {
             List<Cell> cell = rel.keyPlace[c] >= 0
-                    ? List.of(exists.with(first.part().key().get(rel.keyPlace[c]), Cell.Kind.ENTERED))
+                    ? List.of(
+                            first.claim().cell(c) instanceof Cell corrected
+                                    ? corrected
+                                    : exists.with(first.part().key().get(rel.keyPlace[c]), Cell.Kind.ENTERED))
                     : cell(rel, parts, witnesses, c);
             cells.add(
                     cell.isEmpty()
@@ -49,7 +52,9 @@ final class Merge {
         List<Cell> cells = new ArrayList<>(2);
         List<Cell> typed = new ArrayList<>();
         Cell filler = null;
+        boolean isOwn = false;
         for (Image.Witness witness : witnesses) {
+            isOwn |= witness.statement().isOwn();
             Cell said = witness.claim().cell(column);
             if (said == null) {
                 filler = filler != null
@@ -59,7 +64,9 @@ final class Merge {
                                 parts.getFirst().key(),
                                 column,
                                 witness.claim().support());
-            } else if (witness.statement().isOwn() && said.kind() == Cell.Kind.ENTERED) {
+            } else if (witness.statement().isOwn()
+                    && said.kind() == Cell.Kind.ENTERED
+                    && witness.claim().homes().isEmpty()) {
                 typed.add(said);
             } else {
                 hear(rel, said, cells);
@@ -68,7 +75,13 @@ final class Merge {
         hear(rel, filler, cells);
         for (Image.Piece part : parts) {
             for (Claim patch : part.life().patches) {
-                hear(rel, patch.is(Claim.LATE) && parts.getFirst().life().isLive() ? null : patch.cell(column), cells);
+                Cell said = patch.cell(column);
+                hear(
+                        rel,
+                        said != null && patch.is(Claim.LATE) && !said.isCorrection() && !said.isTombstone() && !isOwn
+                                ? null
+                                : said,
+                        cells);
             }
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column) {

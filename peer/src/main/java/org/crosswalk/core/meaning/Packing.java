@@ -41,8 +41,9 @@ public final class Packing {
             write(out, claim.support());
             out.number(claim.depth()).number(claim.homes().size());
             for (Home home : claim.homes()) {
-                writeStamp(out.number(home.table() << 1 | (home.isOriginal() ? 1 : 0)), home.birth());
-                write(out, home.key());
+                writeStamp(out.number(home.table()), home.birth());
+                out.number(home.key().size() << 2 | (home.canMove() ? 2 : 0) | (home.isOriginal() ? 1 : 0));
+                home.key().forEach(value -> write(out, value));
             }
         }
         out.number(claim.cells().length);
@@ -61,7 +62,9 @@ public final class Packing {
         Home[] homes = new Home[support == null ? 0 : in.count()];
         for (int i = 0; i < homes.length; i++) {
             int table = in.integer();
-            homes[i] = new Home(table >> 1, readStamp(in), readKey(in), (table & 1) != 0);
+            Tau born = readStamp(in);
+            int shape = in.integer();
+            homes[i] = new Home(table, born, readKey(in, in.within(shape >> 2)), (shape & 1) != 0, (shape & 2) != 0);
         }
         Cell[] cells = new Cell[in.count()];
         for (int c = 0; c < cells.length; c++) {
@@ -145,7 +148,11 @@ public final class Packing {
     }
 
     public List<Value> readKey(Decoder in) {
-        Value[] key = new Value[in.count()];
+        return readKey(in, in.count());
+    }
+
+    private List<Value> readKey(Decoder in, int size) {
+        Value[] key = new Value[size];
         for (int i = 0; i < key.length; i++) {
             key[i] = readValue(in);
         }

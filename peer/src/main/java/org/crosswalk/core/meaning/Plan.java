@@ -84,6 +84,7 @@ public final class Plan {
 
     private final Map<List<Object>, List<Scout>> scouts = new HashMap<>();
     private final BitSet circling = new BitSet();
+    private final BitSet computing = new BitSet();
     private final BitSet fed = new BitSet();
     private final BitSet keptAt = new BitSet();
     private final Head[][] heads;
@@ -111,9 +112,9 @@ public final class Plan {
                         table.name(),
                         add(id(name, table), table, table.key(), table.columns().size())));
         rels.forEach(this::describe);
-        Table.Column any = new Table.Column("", Type.of(Type.Kind.TEXT), false, Value.NULL);
+        Table.Column any = new Table.Column("id", Type.of(Type.Kind.TEXT), false, Value.NULL);
         Table hidden = new Table(
-                "",
+                "the fill of ",
                 Collections.nCopies(Binding.WIDTH, any),
                 List.of(0),
                 List.of(),
@@ -126,11 +127,18 @@ public final class Plan {
         bindings.trust(network.peer(name).trust(), peers);
         Arrays.fill(bindings.isRead, true);
         byBoundValue = bindings.listing("offered", Plan::offeredValues);
+        strays.add(bindings.listing(
+                "strays", state -> Binding.lostFills(state).isEmpty() ? List.of() : List.of(Value.NULL)));
+        strays.getLast().isWatched = false;
         openGuards = add(-1, hidden, List.of(0), 1);
         keyedEdits = add(-1, hidden, List.of(0, 1), 2);
         keyedEdits.speaksHere = true;
         addRules(name);
         rels.stream().filter(rel -> rel.hasRows).forEach(this::addReadersIndexes);
+        for (Rel rel : byName.values()) {
+            rel.canMove = !rel.isParent && circles(rel);
+            rel.speaksHere |= rel.canMove;
+        }
         rels.forEach(Rel::keepEarlierIndexes);
         rels.stream().filter(rel -> rel.hasRows && !rel.isBindings).forEach(this::findInterests);
     }
@@ -270,7 +278,9 @@ public final class Plan {
     private static List<Value> offeredValues(State state) {
         List<Value> values = new ArrayList<>();
         state.marks.forEach(mark -> values.add(mark.cell().value()));
-        state.inputs.forEach(input -> values.addAll(valuesOf(input.claim())));
+        state.inputs.stream()
+                .filter(input -> input.claim().cell(Binding.LOST) == null)
+                .forEach(input -> values.addAll(valuesOf(input.claim())));
         return values;
     }
 
@@ -307,6 +317,11 @@ public final class Plan {
                         .distinct()
                         .toArray();
                 noteInheritor(target);
+                computing.set(
+                        target.id,
+                        atlas.isCyclic(rule)
+                                && target.atom.terms().stream()
+                                        .anyMatch(term -> term.value().slots().size() > 1));
             }
             noteReads(rule);
             Target only = rule.targets.getFirst();
@@ -465,6 +480,9 @@ public final class Plan {
             return true;
         }
         for (Life life : rel.speaksHere ? state.lives(rel) : List.<Life>of()) {
+            if (life.isRekeyed || (!life.isLive() && Unknown.canBeBound(key.getFirst()) && owners.contains(rel))) {
+                return true;
+            }
             for (List<Cell> cells : Merge.of(rel, key, life).cells()) {
                 for (Cell cell : cells) {
                     if (Unknown.SHARED.is(cell.value())
@@ -563,5 +581,9 @@ public final class Plan {
 
     public int id(String peer, Table table) {
         return atlas.id(peer, table);
+    }
+
+    boolean computesOnACycle(int head) {
+        return computing.get(head);
     }
 }

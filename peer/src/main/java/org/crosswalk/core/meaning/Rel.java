@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -195,6 +196,8 @@ public final class Rel {
     final List<Access> sameRows = new ArrayList<>();
 
     boolean isParent;
+    /** A correction can come back to it, and no foreign key leads to it. */
+    boolean canMove;
     /** The tables of this peer whose rows get out only as copies in this one. */
     final BitSet soleSources = new BitSet();
 
@@ -470,5 +473,13 @@ public final class Rel {
     /** Only for a table with a {@link #naming}. */
     public Access byName() {
         return requireNonNull(byName);
+    }
+
+    public boolean isName(int column) {
+        return naming != null && Ints.contains(naming, column);
+    }
+
+    boolean beatsInsert(Cell correction, Cell insert) {
+        return trusts(correction) && correction.age().isAfter(insert.age()) && compareStrength(correction, insert) < 0;
     }
 }

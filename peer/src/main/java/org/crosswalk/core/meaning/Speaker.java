@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.network.Mapping.Atom;
+import org.crosswalk.network.Table;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
@@ -55,6 +57,7 @@ public final class Speaker {
     private List<Said.Told> told = List.of();
     private List<Given> frozen = List.of();
     private int stoppedAt = -1;
+    private int standing;
 
     /** An item has two speakers: one for the rules that lead to its own peer, and one for the rest. */
     public Speaker(Plan plan, World world, Rel rel, List<Value> key, boolean isLocal, Tau txn) {
@@ -198,13 +201,13 @@ public final class Speaker {
             KeyedEdit.speak(this);
             return new Said(List.of(), List.of(), List.copyOf(erasures), told, -1, 0, 0);
         }
-        speak(both(said, earlier));
+        speak(said, earlier);
         for (int turn = 0;
                 turn < MOST_TURNS
                         && hasRecalled
                         && !both(claims, superseded(said, earlier)).equals(memory);
                 turn++) {
-            speak(both(claims, superseded(said, earlier)));
+            speak(claims, superseded(said, earlier));
         }
         if (rel.isHeeded(txn)) {
             isErasing = true;
@@ -224,15 +227,16 @@ public final class Speaker {
         List<Given> returns = List.of();
         for (Given given : both(said, earlier)) {
             boolean isReturn = !given.claim().exists() && given.claim().flags() == 0 && given.head() != Plan.SCOUT;
-            returns = isReturn && returns.size() < MOST_EARLIER && !claims.contains(given)
+            returns = (isReturn || isComputedAnew(given)) && returns.size() < MOST_EARLIER && !claims.contains(given)
                     ? State.plus(returns, given)
                     : returns;
         }
         return returns;
     }
 
-    private void speak(List<Given> remembered) {
-        memory = remembered;
+    private void speak(List<Given> said, List<Given> earlier) {
+        memory = both(said, earlier);
+        standing = said.size();
         claims = new ArrayList<>();
         places.clear();
         names.clear();
@@ -275,7 +279,7 @@ public final class Speaker {
             for (Join join : plan.joins(driver, isLocal, now)) {
                 for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
                         ? List.<Match>of()
-                        : Match.all(join, driver, now, null)) {
+                        : matches(join, driver, now)) {
                     for (Target target : join.rule.targets) {
                         Claimant.give(this, now, target, match, null);
                     }
@@ -286,7 +290,11 @@ public final class Speaker {
             boolean goesOnUnderItsId = rel.naming != null
                     && merged != null
                     && merged.parts().stream().anyMatch(part -> part.life() == life);
-            if (!life.isLive() && !goesOnUnderItsId && (plan.circles(rel) || isErasing)) {
+            if (life.isRekeyed) {
+                if (isLocal && !isErasing) {
+                    showUnderNewKey(life);
+                }
+            } else if (!life.isLive() && !goesOnUnderItsId && (plan.circles(rel) || isErasing)) {
                 recall(now, now.ghost(rel, new Image.Piece(key, life)));
             }
             if (life.isDead && life.left.equals(txn)) {
@@ -528,5 +536,94 @@ public final class Speaker {
     /** A source that no other item uses. It is never 0. */
     int source(long salt) {
         return (int) plan.tags.own(new Encoder().fixed64(salt).number(rel.index).tuple(key)) | 1;
+    }
+
+    /** Whether a claim of its memory is one that it still gives. */
+    boolean saidLast(Given given) {
+        return memory.indexOf(given) < standing;
+    }
+
+    /** A reference that finds no parent is held here, and is read as the last one that did. So its row does not vanish further on. */
+    private List<Match> matches(Join join, Image driver, Tables now) {
+        List<Match> matches = Match.all(join, driver, now, null);
+        Image read = driver;
+        for (int i = 0;
+                matches.isEmpty() && i < MOST_EARLIER && withEarlierReference(join, read, now) instanceof Image earlier;
+                i++) {
+            read = earlier;
+            matches = Match.all(join, read, now, null);
+        }
+        return matches;
+    }
+
+    /** Null if each parent that the rule joins is there, or the row has never had another. */
+    private @Nullable Image withEarlierReference(Join join, Image row, Tables now) {
+        for (Atom atom : join.rule.body) {
+            Table.ForeignKey reference = Rule.reference(join.rule.body.get(join.start), atom);
+            if (reference == null || join.rule.deduces) {
+                continue;
+            }
+            int[] columns = Rel.ints(reference.columns());
+            Tau changed =
+                    Arrays.stream(columns).mapToObj(c -> row.winner(c).age()).reduce(Tau.NONE, Tau::max);
+            if (changed.isAfter(row.life().since)
+                    && !row.at(columns).contains(Value.NULL)
+                    && !now.hasParent(row, reference)
+                    && now.before(changed).row(rel, key, true) instanceof Image earlier
+                    && !earlier.at(columns).equals(row.at(columns))) {
+                return now.resolved(row.withCellsOf(earlier, columns));
+            }
+        }
+        return null;
+    }
+
+    /** The row stays stored under the key that it was given, and supports one under the corrected key with all its values. */
+    private void showUnderNewKey(Life life) {
+        Image row = Merge.of(rel, key, life);
+        Claim own = life.statements.stream()
+                .filter(Statement::isOwn)
+                .findFirst()
+                .orElseThrow()
+                .claim();
+        Cell[] cells = new Cell[rel.width];
+        List<Value> corrected = new ArrayList<>(key);
+        for (int c = 0; c < cells.length; c++) {
+            if (rel.keyPlace[c] < 0) {
+                cells[c] = Cell.chain(row.cells().get(c));
+            } else if (Merge.cell(rel, row.parts(), List.of(), c).stream()
+                            .filter(cell -> rel.beatsInsert(cell, own.support()))
+                            .findFirst()
+                            .orElse(null)
+                    instanceof Cell cell) {
+                cells[c] = cell;
+                corrected.set(rel.keyPlace[c], cell.value());
+            }
+        }
+        Claim claim = new Claim(
+                life.birth,
+                own.support(),
+                List.of(new Home(rel.id, life.birth, key, true)),
+                own.latest(),
+                0,
+                0,
+                Tau.NONE,
+                cells);
+        give(new Given(
+                plan.self,
+                Plan.SCOUT,
+                List.copyOf(corrected),
+                List.of(new Value.Int(rel.index), Value.NULL),
+                0,
+                source(life.birth.hash()),
+                claim));
+    }
+
+    /** A support that is still given, and has a term of several cells. An undo may have to bring back what that was. */
+    private boolean isComputedAnew(Given given) {
+        return given.claim().exists()
+                && !given.isCounted()
+                && given.head() != Plan.SCOUT
+                && plan.computesOnACycle(given.head())
+                && places.containsKey(place(given));
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +195,11 @@ public final class Tables {
     /** The strays that came too late for their row, or that it has left behind. The others wait for it to return, or have followed it. */
     public List<Mark> orphans(Rel rel, List<Value> key) {
         State state = world.state(rel, key);
+        if (rel.isBindings) {
+            return plan.owners.stream().allMatch(owner -> row(owner, key) == null)
+                    ? Binding.lostFills(state)
+                    : List.of();
+        }
         return state.strays(rel).stream()
                 .filter(mark -> state.lives(rel).stream()
                         .noneMatch(life -> life.births.has(mark.birth())
@@ -202,7 +208,7 @@ public final class Tables {
                 .toList();
     }
 
-    private boolean goesOnElsewhere(Rel rel, Life ghost) {
+    boolean goesOnElsewhere(Rel rel, Life ghost) {
         return ghost.births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
                 .anyMatch(key -> world.state(rel, key).live(rel) instanceof Life next
                         && next.birth.equals(birth)
@@ -342,5 +348,14 @@ public final class Tables {
             }
         }
         return latest;
+    }
+
+    /** Whether a foreign key finds a row that is live or lingers. True for one that does not refer to a primary key. */
+    boolean hasParent(Image child, Table.ForeignKey reference) {
+        Rel parent = plan.rel(reference.parent());
+        List<Value> key = child.at(Rel.ints(reference.columns()));
+        return !reference.parentColumns().equals(parent.table.key())
+                || !find(parent.byKey, key).isEmpty()
+                || lingering(parent.byKey, key) != null;
     }
 }

@@ -291,7 +291,9 @@ final class Translation {
         Cell latest = null;
         for (Spot spot : target.choosers.get(atom)) {
             Cell cell = input(spot, losers);
-            if ((target.choosers.get(spot.atom()).isEmpty() || !cell.isInsert())
+            boolean isOwnKeyComeBack = place == target.place() && cell.route().visited(place, true) && !cell.isInsert();
+            if (!isOwnKeyComeBack
+                    && (target.choosers.get(spot.atom()).isEmpty() || !cell.isInsert())
                     && (latest == null || isLater(cell, latest, place))) {
                 latest = cell;
             }
@@ -516,5 +518,15 @@ final class Translation {
             }
         }
         return false;
+    }
+
+    /** Whether a cell that the term reads has been set to NULL here since this value was sent. */
+    boolean isClearedSince(Target.Formula formula, Cell sent) {
+        return formula.reads().stream()
+                .flatMap(spot -> read(spot).stream())
+                .anyMatch(cell -> cell.kind() == Cell.Kind.NULL
+                        && cell.isCorrection()
+                        && cell.age().isAfter(sent.age())
+                        && cell.route().size() == 1);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.network.Mapping.Term;
+import org.crosswalk.value.Expression;
 import org.crosswalk.value.Expression.Literal;
 import org.crosswalk.value.Expression.Variable;
 
@@ -87,7 +88,10 @@ public final class Recursion {
                 && ((statesFacts(target) && sharesAnInvention(target)) || inventions.comeBackAsFacts(rule))) {
             return true;
         }
-        boolean keepsTheKey = !target.gathers || target.said.containsAll(Rule.keyOf(rule.body.get(target.anchor)));
+        boolean keepsTheKey = !target.gathers
+                || rule.body.get(target.anchor).table().key().stream()
+                        .allMatch(column -> Atoms.term(rule.body.get(target.anchor), column) instanceof Expression term
+                                && target.said.containsAll(term.slots()));
         return (statesFacts(target) || (keepsTheKey && !invents(rule)))
                 && inside(target, far).contains(target.anchor)
                 && mixesColumns(target);

@@ -103,7 +103,7 @@ public final class Rule {
     }
 
     /** The foreign key that leads from the one's row to the other's, or null. */
-    static Table.@Nullable ForeignKey reference(Atom child, Atom parent) {
+    public static Table.@Nullable ForeignKey reference(Atom child, Atom parent) {
         for (Table.ForeignKey key :
                 child == parent ? List.<Table.ForeignKey>of() : child.table().foreignKeys()) {
             if (key.parent().equals(parent.table().name())

@@ -100,6 +100,9 @@ public final class Target {
     /** The taints that its receiver would drop. */
     public Taint distrusted = Taint.NONE;
 
+    /** The other constants that other heads put in its key for the same anchor, as for a second attempt. */
+    public List<Term> rivals = List.of();
+
     public int peer;
 
     private final Map<Integer, Set<Integer>> askers;
@@ -255,6 +258,15 @@ public final class Target {
         distrusted = atlas.distrustedBy(table);
         mentions = !gathers && !combines && onlyLetsThrough(anchor);
         keepsKeys = Atlas.passesKeyOn(this);
+        rivals = sameWay.stream()
+                .filter(other -> other != this && other.rule.tables[other.anchor] == rule.tables[anchor])
+                .flatMap(other -> other.atom.terms().stream())
+                .filter(term -> atom.table().key().contains(term.column())
+                        && term.value() instanceof Literal
+                        && Atoms.term(atom, term.column()) instanceof Literal own
+                        && !own.equals(term.value()))
+                .distinct()
+                .toList();
         isCounted =
                 (roles[rule.driver] != Role.TWIN && !combines) || (gathers && !atlas.leads(table, rule.tables[anchor]));
         circularGuards = rule.atoms()
