@@ -1,8 +1,6 @@
 package org.crosswalk.core.delivery;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,17 +20,9 @@ import org.jspecify.annotations.Nullable;
  * left, else "done". It is given again whenever it changes, so an answer may come any number of times. A root's answer goes to its page.
  */
 final class Answers {
-    private static final long ORIGIN_PATIENCE_MS = 2_000;
-
-    /** Answers that are due close together are spread in one turn. */
-    private static final long LATE_ANSWERS_GATHER_MS = 100;
-
     private static final long LONG_ANSWERS_EVERY_MS = 250;
     private static final int LONG_ANSWER_BYTES = 200;
     private static final int NOTICE_BYTES = 20;
-
-    /** The answer to a message that has been stuck. If the origin does not pass it on in time it may be away, so this peer does. */
-    private record LateAnswer(long dueMs, Tau wave, long token, byte[] notices) {}
 
     private final int self;
     private final boolean isLaptop;
@@ -47,7 +37,7 @@ final class Answers {
     /** Debts with news of what was stuck. An answer repeats all its notices, so long ones are given again only now and then. */
     private final Set<Debt> refined = new LinkedHashSet<>();
 
-    private final Deque<LateAnswer> lateAnswers = new ArrayDeque<>();
+    private final LateAnswers lateAnswers;
     private long longAnswersDueMs;
 
     Answers(
@@ -66,6 +56,7 @@ final class Answers {
         this.pages = pages;
         this.trees = trees;
         this.sealer = sealer;
+        lateAnswers = new LateAnswers(pages);
         riders = new Riders(batch, pages);
         pages.onStuckOrFree = insert -> riders.changed(insert, wave -> due.add(trees.root(wave)));
     }
@@ -155,13 +146,7 @@ final class Answers {
 
     /** Returns when to look again. */
     long spreadLate(long nowMs) {
-        while (!lateAnswers.isEmpty() && lateAnswers.getFirst().dueMs <= nowMs) {
-            LateAnswer answer = lateAnswers.removeFirst();
-            pages.refine(answer.wave, answer.token, answer.notices);
-        }
-        return Math.min(
-                refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs,
-                lateAnswers.isEmpty() ? Long.MAX_VALUE : lateAnswers.getFirst().dueMs + LATE_ANSWERS_GATHER_MS);
+        return Math.min(refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs, lateAnswers.spread(nowMs));
     }
 
     private void admitRefined(long nowMs) {
@@ -189,7 +174,7 @@ final class Answers {
         say(from, debt.seq == 0 ? from.sweepSeq : debt.seq, debt.entries.isEmpty() ? null : notices);
         if (debt.lateWave.isSome()) {
             long token = Notice.token(from.peer, self, from.life, debt.seq);
-            lateAnswers.add(new LateAnswer(nowMs + ORIGIN_PATIENCE_MS, debt.lateWave, token, notices));
+            lateAnswers.add(debt.lateWave, token, notices, nowMs);
         }
         // A hello that is on its way may have listed it.
         if (from.isGreeted || from.connection == Link.NO_CONNECTION || !debt.entries.isEmpty()) {

@@ -165,6 +165,10 @@ public final class Pages {
         return page(origin).lastWhole();
     }
 
+    long version(int origin) {
+        return page(origin).version();
+    }
+
     void seal(int origin, Tau upTo) {
         page(origin).seal(upTo);
     }
