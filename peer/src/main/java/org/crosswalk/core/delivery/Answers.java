@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * left, else "done". It is given again whenever it changes, so an answer may come any number of times. A root's answer goes to its page.
  */
 final class Answers {
-    private static final long LONG_ANSWERS_EVERY_MS = 250;
+    private static final long LONG_ANSWERS_EVERY_MS = 1_000;
     private static final int LONG_ANSWER_BYTES = 200;
     private static final int NOTICE_BYTES = 20;
 

@@ -3,6 +3,7 @@ package org.crosswalk.core.delivery;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +25,11 @@ final class PageRequests {
     /** Peers with different editions may disagree about the way. */
     private static final int MOST_HOPS = 1_000;
 
+    /** Links come and go together. */
     private static final long EVERY_MS = 500;
+
+    /** Under overload every wave is overdue, and none needs another way. */
+    private static final long ONE_ORIGIN_EVERY_MS = 3_000;
 
     record Request(Tau wave, int hopsLeft, Set<Long> broken) {
         void write(Encoder out) {
@@ -53,6 +58,10 @@ final class PageRequests {
     private final BitSet present = new BitSet();
 
     private final BitSet lost = new BitSet();
+
+    /** When each origin may be asked for again, while no link changes. */
+    private final Map<Integer, Long> againAtMs = new HashMap<>();
+
     private long nextMs;
 
     PageRequests(Plan plan, List<Link> links, IntFunction<Page> pages) {
@@ -117,6 +126,7 @@ final class PageRequests {
     private void askAgain() {
         sought.values().removeIf(wave -> !isMissing(wave));
         toAsk.addAll(sought.keySet());
+        againAtMs.clear();
     }
 
     private boolean isMissing(Tau wave) {
@@ -137,13 +147,17 @@ final class PageRequests {
             return nextMs;
         }
         nextMs = nowMs + EVERY_MS;
-        for (int origin : toAsk) {
-            if (sought.get(origin) instanceof Tau wave && isMissing(wave)) {
+        for (Iterator<Integer> origins = toAsk.iterator(); origins.hasNext(); ) {
+            int origin = origins.next();
+            if (!(sought.get(origin) instanceof Tau wave && isMissing(wave))) {
+                origins.remove();
+            } else if (nowMs >= againAtMs.getOrDefault(origin, nowMs)) {
+                origins.remove();
+                againAtMs.put(origin, nowMs + ONE_ORIGIN_EVERY_MS);
                 send(new Request(wave, MOST_HOPS, Set.of()));
             }
         }
-        toAsk.clear();
-        return Long.MAX_VALUE;
+        return toAsk.isEmpty() ? Long.MAX_VALUE : nextMs;
     }
 
     private void send(Request request) {
