@@ -224,8 +224,8 @@ public final class Links {
             Multiset<String> hosts = HashMultiset.create(Lists.transform(callers, caller -> caller.host));
             Collections.max(
                             callers,
-                            Comparator.comparing((Connection caller) -> hosts.count(caller.host))
-                                    .thenComparing(caller -> -caller.number))
+                            Comparator.comparingInt((Connection caller) -> hosts.count(caller.host))
+                                    .thenComparingLong(caller -> -caller.number))
                     .close("too many handshakes are under way");
         }
     }

@@ -23,6 +23,7 @@ final class End implements Receiver, AutoCloseable {
     final Map<String, Long> connections = new ConcurrentHashMap<>();
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final AtomicInteger connects = new AtomicInteger();
+    final AtomicInteger busyWords = new AtomicInteger();
 
     End(Network network, String name, Credentials credentials) throws IOException {
         keyring = new Keyring(credentials);
@@ -59,6 +60,11 @@ final class End implements Receiver, AutoCloseable {
     @Override
     public void received(String neighbour, long connection, byte[] frame) {
         frames.add(frame);
+    }
+
+    @Override
+    public void heardBusy(String neighbour, long connection) {
+        busyWords.incrementAndGet();
     }
 
     @Override

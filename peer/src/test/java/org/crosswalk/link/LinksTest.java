@@ -66,6 +66,34 @@ class LinksTest {
     }
 
     @Test
+    void saysThatALongTurnIsAtWorkUntilItHangs() throws Exception {
+        End north = end("north").open();
+        End south = end("south").open();
+        north.awaitLink("south");
+        south.awaitLink("north");
+        Semaphore disk = new Semaphore(0);
+        north.sockets.run(() -> north.sockets.loop().aside(() -> {
+            while (south.busyWords.get() < 2) {
+                Thread.onSpinWait();
+            }
+            disk.acquireUninterruptibly();
+            return true;
+        }));
+
+        try {
+            await("south hears that north is busy", () -> south.busyWords.get() >= 2);
+            await("north no longer says so", () -> {
+                int before = south.busyWords.get();
+                Thread.sleep(2_500);
+                return south.busyWords.get() == before;
+            });
+        } finally {
+            south.busyWords.set(2);
+            disk.release();
+        }
+    }
+
+    @Test
     void carriesFramesOfEverySizeInOrder() throws Exception {
         End north = end("north").open();
         End south = end("south").open();

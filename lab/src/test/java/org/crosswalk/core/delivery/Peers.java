@@ -100,6 +100,10 @@ final class Peers {
         private long connection;
         private long carriedBytes;
 
+        long queuedBytes() {
+            return frames.stream().mapToLong(frame -> frame.bytes().length).sum();
+        }
+
         private void step(String from, Peer to) {
             carriedBytes = frames.isEmpty() ? 0 : carriedBytes + bytesPerSecond * STEP_MS / 1_000;
             while (!frames.isEmpty() && frames.getFirst().bytes().length <= carriedBytes) {

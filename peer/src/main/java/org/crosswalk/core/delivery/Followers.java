@@ -22,8 +22,6 @@ import org.crosswalk.value.Tau;
 final class Followers {
     static final int FEW_BYTES = 16 << 10;
 
-    private static final int MOST_BYTES = 256 << 10;
-
     /** Notices that no seal takes along are gathered for so long, since each goes to all followers. */
     private static final long NOTICES_EVERY_MS = 300;
 
@@ -50,6 +48,10 @@ final class Followers {
             }
             return (!wants.isEmpty() && wants.peek().isAtMost(sealed))
                     || (mark.isBefore(asked) && mark.isBefore(sealed));
+        }
+
+        boolean awaitsRoom(Page page) {
+            return version < page.version() && link.room() == 0;
         }
 
         /** A laptop is told only what it has been sent all of, since nothing for it is ever stuck. */
@@ -174,7 +176,7 @@ final class Followers {
             boolean isTold = true;
             for (Follower follower : of(page)) {
                 long againAtMs = tell(page, follower, nowMs, tellsNotices);
-                isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff();
+                isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff() && !follower.awaitsRoom(page);
                 wakeAtMs = Math.min(wakeAtMs, againAtMs);
             }
             if (isTold) {
@@ -194,7 +196,7 @@ final class Followers {
             return Long.MAX_VALUE;
         }
         boolean isDue = follower.isDue(page.mark());
-        if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page)) {
+        if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
             return Long.MAX_VALUE;
         }
         if (!isDue && !tellsNotices) {
@@ -203,22 +205,20 @@ final class Followers {
         if (!isDue) {
             nextNoticesMs = nowMs + NOTICES_EVERY_MS;
         }
-        if (write(page, follower)) {
-            return Long.MAX_VALUE;
-        }
-        return isDue ? nowMs : nextNoticesMs;
+        write(page, follower);
+        return Long.MAX_VALUE;
     }
 
     private static Encoder begin(Page page, Follower follower) {
         return follower.link.say(Section.PAGE).number(page.origin).flag(follower.isGuest);
     }
 
-    /** Returns whether that was all. */
-    private static boolean write(Page page, Follower follower) {
+    /** Unless that is all, it leaves no room. */
+    private static void write(Page page, Follower follower) {
         boolean hasNews = follower.version < page.version();
         Encoder out = begin(page, follower).flag(hasNews);
         if (hasNews) {
-            Page.Stretch stretch = page.after(follower.version, MOST_BYTES - follower.link.frameBytes());
+            Page.Stretch stretch = page.after(follower.version, follower.link.room());
             stretch.write(out);
             stretch.entries().forEach(entry -> follower.wants.add(entry.wave()));
             follower.version = stretch.reached();
@@ -228,6 +228,5 @@ final class Followers {
         if (isAll) {
             follower.mark = Tau.max(follower.mark, page.mark());
         }
-        return isAll;
     }
 }

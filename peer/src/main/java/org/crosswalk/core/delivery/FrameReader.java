@@ -55,6 +55,7 @@ final class FrameReader {
         }
         link.heardRun = header.run();
         link.heardSerial = header.serial();
+        link.flow.heard(header.sentBytes(), header.echoedBytes());
         link.notePacedTaken(header.taken());
         if (link.window.taken(header.taken())) {
             link.presence.progressed(delivery.nowMs());

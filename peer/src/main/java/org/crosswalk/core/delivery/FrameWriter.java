@@ -118,8 +118,9 @@ final class FrameWriter {
         boolean willAnswer = link.openDebts > 0 || outboxes.isSealingFor(link);
         boolean owes =
                 willAnswer || link.taken > link.toldTaken || deposits.owesConfirmation(link) || !link.inbox.isEmpty();
-        boolean isUrgent =
-                link.untoldBytes * 4L >= limits.untakenBytes() || (deposits.owesConfirmation(link) && !willAnswer);
+        boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
+                || link.flow.owesEcho()
+                || (deposits.owesConfirmation(link) && !willAnswer);
         if (link.out != null || link.messages != null || isUrgent || (owes && nowMs >= link.sentMs + HEARTBEAT_MS)) {
             frames.add(new Ready.Frame(link.name, link.connection, frame(link, nowMs)));
             link.out = null;
@@ -142,7 +143,15 @@ final class FrameWriter {
         byte[] sections = link.out == null ? Batch.NOTHING : link.out.toBytes();
         byte[] messages = link.messages == null ? Batch.NOTHING : link.messages.toBytes();
         boolean isBusy = strain.isBusy() || (!link.inbox.isEmpty() && !meta.isRecovering);
-        Encoder out = new Header(meta.life, link.life, meta.run, meta.version(), link.taken, isBusy)
+        Encoder out = new Header(
+                        meta.life,
+                        link.life,
+                        meta.run,
+                        meta.version(),
+                        link.taken,
+                        link.flow.send(sections.length),
+                        link.flow.echo(),
+                        isBusy)
                 .write(new Encoder(sections.length + messages.length + 32));
         link.words.forEach(word -> out.octet(Section.WORD.code()).number(word));
         link.words.clear();

@@ -87,6 +87,7 @@ final class Greetings {
         link.presence.greeted(nowMs, hello.run() != link.heardRun);
         if (!link.isGreeted) {
             link.window.restartAfter(taken);
+            link.flow.restart();
             link.isGreeted = true;
             outboxes.answerAgain(link);
             pages.words.tellAll(link);

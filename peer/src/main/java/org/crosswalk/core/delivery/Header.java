@@ -7,9 +7,11 @@ import org.crosswalk.store.Encoder;
  * Begins every frame but a {@link Hello}. By itself it is a heartbeat.
  *
  * @param run with {@code serial}, the state of the sender's disk
+ * @param sentBytes with {@code echoedBytes}, the counts of {@link Flow}
  * @param isBusy the sender has more work than it can do at once
  */
-record Header(long life, long yourLife, long run, long serial, long taken, boolean isBusy) {
+record Header(
+        long life, long yourLife, long run, long serial, long taken, long sentBytes, long echoedBytes, boolean isBusy) {
     /** The frame's first byte. */
     static final int KIND = 1;
 
@@ -20,11 +22,14 @@ record Header(long life, long yourLife, long run, long serial, long taken, boole
                 .number(run)
                 .number(serial)
                 .number(taken)
+                .number(sentBytes)
+                .number(echoedBytes)
                 .flag(isBusy);
     }
 
     /** From after the first byte. */
     static Header read(Decoder in) {
-        return new Header(in.number(), in.number(), in.number(), in.number(), in.number(), in.flag());
+        return new Header(
+                in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.flag());
     }
 }

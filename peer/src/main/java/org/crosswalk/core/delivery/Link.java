@@ -88,6 +88,7 @@ public final class Link implements Neighbour {
 
     final Presence presence;
     final Window window = new Window();
+    final Flow flow = new Flow();
     final Deque<Incoming> inbox = new ArrayDeque<>();
     long connection = NO_CONNECTION;
     boolean isGreeted;
@@ -226,6 +227,11 @@ public final class Link implements Neighbour {
     @Override
     public boolean hasBacklog() {
         return window.sent() < lastSeq;
+    }
+
+    /** How many more bytes of what can wait may go into this turn's frame. */
+    int room() {
+        return Math.clamp(flow.room() - (out == null ? 0 : out.size()), 0, Flow.MOST_UNREAD_BYTES);
     }
 
     long deadlineMs() {

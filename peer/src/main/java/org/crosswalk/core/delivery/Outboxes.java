@@ -38,6 +38,7 @@ public final class Outboxes {
     private final Trees trees;
     private final Sealer sealer;
     private final Answers answers;
+    private final Repetitions repetitions;
 
     /** At a laptop, its waves that have not queued all their messages yet. */
     private final TreeSet<Tau> unlaunched = new TreeSet<>();
@@ -64,6 +65,7 @@ public final class Outboxes {
         trees = new Trees(batch, links, clockMs);
         sealer = new Sealer(self, isLaptop, batch, meta, links, pages, deposits);
         answers = new Answers(self, isLaptop, batch, meta, links, pages, trees, sealer);
+        repetitions = new Repetitions(trees, answers::review);
         trees.load(entry -> setOpen(entry, true));
     }
 
@@ -296,9 +298,8 @@ public final class Outboxes {
         putOff.forEach(seq -> answered(link, seq, answers.putOff(Objects.requireNonNull(trees.entry(link, seq)))));
     }
 
-    /** Answers may have been lost with the last connection. */
     void answerAgain(Link link) {
-        trees.owed(link).forEach(seq -> answers.review(trees.debt(link, seq)));
+        repetitions.begin(link);
     }
 
     /** A neighbour that has lost its disk has lost its part of every tree. Its repair is not done until what hung from that is. */
@@ -326,13 +327,15 @@ public final class Outboxes {
 
     /** Gives the answers that are due, and moves the marks. Returns when to look again. */
     long settle() {
+        repetitions.advance();
         mustSync |= answers.give(clockMs.getAsLong());
         sealer.seal();
-        return answers.spreadLate(clockMs.getAsLong());
+        long lateMs = answers.spreadLate(clockMs.getAsLong());
+        return repetitions.isDue() ? clockMs.getAsLong() : lateMs;
     }
 
     boolean isIdle() {
-        return answers.isIdle();
+        return answers.isIdle() && !repetitions.isDue();
     }
 
     /** This turn's frames rest on something that it has written. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
@@ -84,6 +85,11 @@ final class Trees {
         List<Long> seqs = new ArrayList<>(link.debts.keySet());
         batch.forEach(Space.DEBT.key().number(link.feed), (key, _) -> seqs.add(seqOf(key)));
         return seqs;
+    }
+
+    /** Visits the numbers of a neighbour's debts that are put away, while the visitor returns true. */
+    void scanPutAway(Link link, long from, LongPredicate visitor) {
+        batch.scan(Space.DEBT.key().number(link.feed), debtKey(link.feed, from), (key, _) -> visitor.test(seqOf(key)));
     }
 
     private Debt bringBack(Debt debt) {
