@@ -1,12 +1,13 @@
 package org.crosswalk.core.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
@@ -16,10 +17,10 @@ import org.crosswalk.value.Tau;
 
 /** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
 public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
-    /** The claim is kept only if matches went, since then the row may no longer have it. */
-    public record Count(Key row, long tally, int feed, int more, Claim claim) {}
+    /** So many more matches give a counted claim. */
+    public record Count(Key row, long tally, int feed, int more) {}
 
-    public Part(Tau txn, long serial) {
+    Part(Tau txn, long serial) {
         this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
     }
 
@@ -28,22 +29,27 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
         return Stream.concat(rows.stream(), counts.stream().map(Count::row));
     }
 
-    public void save(Batch batch) {
+    private static Encoder key(Tau txn, long serial) {
+        return Space.PART.key().tau(txn).number(serial);
+    }
+
+    void save(Batch batch) {
         Encoder out = new Encoder(32 * (rows.size() + counts.size() + 1)).number(rows.size());
         for (Key row : rows) {
             out.bytes(row.bytes());
         }
         for (Count count : counts) {
             out.bytes(count.row.bytes()).fixed64(count.tally).number(count.feed).signed(count.more);
-            if (count.more < 0) {
-                count.claim.write(out, txn);
-            }
         }
-        batch.put(Space.PART.key().tau(txn).number(serial), out);
+        batch.put(key(txn, serial), out);
     }
 
-    public static Part of(Batch batch, Tau txn, long serial) {
-        return read(txn, serial, batch.get(Space.PART.key().tau(txn).number(serial)));
+    public void delete(Batch batch) {
+        batch.delete(key(txn, serial));
+    }
+
+    static Part of(Batch batch, Tau txn, long serial) {
+        return read(txn, serial, requireNonNull(batch.get(key(txn, serial))));
     }
 
     public static List<Part> allOf(Batch batch, Tau txn) {
@@ -57,8 +63,9 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
     public static Set<Tau> laterOfOrigin(Batch batch, Tau txn) {
         Set<Tau> later = new TreeSet<>();
         batch.scan(Space.PART.key(), Space.PART.key().tau(txn.next()), (key, _) -> {
-            if (Decoder.ofKey(key).tau().origin() == txn.origin()) {
-                later.add(Decoder.ofKey(key).tau());
+            Tau other = Decoder.ofKey(key).tau();
+            if (other.origin() == txn.origin()) {
+                later.add(other);
             }
             return true;
         });
@@ -72,11 +79,7 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
             part.rows.add(new Key(in.bytes()));
         }
         while (in.hasMore()) {
-            Key row = new Key(in.bytes());
-            long tally = in.fixed64();
-            int feed = in.integer();
-            int more = (int) in.signed();
-            part.counts.add(new Count(row, tally, feed, more, more < 0 ? Claim.read(in, txn) : null));
+            part.counts.add(new Count(new Key(in.bytes()), in.fixed64(), in.integer(), (int) in.signed()));
         }
         return part;
     }

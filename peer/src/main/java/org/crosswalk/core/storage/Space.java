@@ -39,6 +39,7 @@ public enum Space {
     EXCUSE('x'),
     HERALD('g'),
     HOLD('h'),
+    SPILL('S'),
     STEP('s');
 
     public final char code;

@@ -1,17 +1,21 @@
 package org.crosswalk.core.admission.holds;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Event;
@@ -21,35 +25,50 @@ import org.crosswalk.core.replay.Tally;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** Who is to be held for what readers see. A writer is a transaction, or the {@link Visibility#ECHO} of an own one; 0 is nobody. */
+/** Which writer is to be held for what readers see. */
 final class Blame {
     private final Plan plan;
     private final Batch batch;
     private final Rows rows;
     private final Visibility visibility;
-    private final RelatedRows kin;
+    private final RelatedRows related;
 
-    Blame(Plan plan, Batch batch, Rows rows, Visibility visibility, RelatedRows kin) {
+    Blame(Plan plan, Batch batch, Rows rows, Visibility visibility, RelatedRows related) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
         this.visibility = visibility;
-        this.kin = kin;
+        this.related = related;
     }
 
     /** A remote writer before an own one, and then the later. */
     Tau worse(Tau one, Tau other) {
-        return isRemote(one) != isRemote(other) ? isRemote(one) ? one : other : Tau.max(one, other);
+        return visibility.isRemote(one) != visibility.isRemote(other)
+                ? visibility.isRemote(one) ? one : other
+                : Tau.max(one, other);
     }
 
-    boolean isRemote(Tau writer) {
-        return writer.isSome() && (writer.origin() != plan.self || writer.round() == Visibility.ECHO);
+    /** Of two who claim a UNIQUE value: the lower rank, then a remote one, then the later. */
+    Tau weaker(Rel rel, Tau one, Tau other) {
+        int order = one.isNone() || other.isNone() ? 0 : Integer.compare(rel.rank(one), rel.rank(other));
+        return order == 0 ? worse(one, other) : order < 0 ? one : other;
+    }
+
+    /** The items that may have been the parent with these values. */
+    List<Row> formerParents(Columns parent, Value[] values) {
+        Rel.Access access = parent.access();
+        return related.everSpelled(parent.rel(), access.columns(), Constraints.probe(parent, values)).stream()
+                .flatMap(spelling -> access.isKey()
+                        ? Stream.of(rows.get(parent.rel(), spelling))
+                        : related.everListed(access, spelling).stream())
+                .toList();
     }
 
     /** The items whose events decide these columns of a row: its parts, and the bindings of its placeholders. */
     List<Row> items(Row row, int[] columns) {
-        Set<Row> items = new LinkedHashSet<>(kin.spellings(row));
+        Set<Row> items = new LinkedHashSet<>(related.spellings(row));
         Image image = visibility.tables().row(row.rel, row.key);
         if (image != null) {
             image.parts().forEach(part -> items.add(rows.get(row.rel, part.key())));
@@ -58,7 +77,7 @@ final class Blame {
             Value spelled = row.rel.keyPlace[column] >= 0
                     ? row.key.get(row.rel.keyPlace[column])
                     : image == null ? Value.NULL : image.winner(column).value();
-            for (Value value : Unknown.canBeBound(spelled) ? kin.everSame(spelled) : List.<Value>of()) {
+            for (Value value : Unknown.canBeBound(spelled) ? related.everSame(spelled) : List.<Value>of()) {
                 if (Unknown.canBeBound(value)) {
                     items.add(rows.get(plan.bindings, Binding.keyOf(value)));
                 }
@@ -80,7 +99,7 @@ final class Blame {
                             : image == null ? ends(event) : gives(event, image, columns);
                     found = counts ? worse(found, writer(item, event, image != null, false)) : found;
                 }
-            } while (!isRemote(found) && rows.reach(item, item.baseTau));
+            } while (!visibility.isRemote(found) && rows.reach(item, item.baseTau));
         }
         return found.isSome() || image == null ? found : anyWriter(row, columns);
     }
@@ -112,7 +131,7 @@ final class Blame {
 
     /** Since whom a row has had its values in these columns: a fill, the last update, or else the first insert that still counts. */
     Tau claimant(Row row, int[] columns) {
-        Image image = visibility.tables().row(row.rel, row.key);
+        Image image = requireNonNull(visibility.tables().row(row.rel, row.key));
         List<Cell> offers = row.rel.naming == null
                         || !Arrays.equals(
                                 row.rel.naming, Arrays.stream(columns).sorted().toArray())
@@ -156,7 +175,7 @@ final class Blame {
     private boolean stillGives(Row item, Event event, Image image, int column) {
         if (event.kind == State.END
                 || event.kind == State.ERASE
-                || event.source != State.OWN && visibility.state(item).statementOf(event.source) == null) {
+                || (event.source != State.OWN && visibility.state(item).statementOf(event.source) == null)) {
             return false;
         } else if (item.rel.keyPlace[column] >= 0) {
             return event.kind == State.START
@@ -173,17 +192,18 @@ final class Blame {
 
     private static boolean ends(Event event) {
         return event.counted
-                || event.kind == State.END && event.body.exists()
+                || (event.kind == State.END && event.body.exists())
                 || event.kind == State.ERASE
                 || event.kind == State.UNDO;
     }
 
+    @SuppressWarnings("ReferenceEquality") // GONE is a marker.
     private static boolean gives(Event event, Image image, int[] columns) {
         for (int column : columns) {
             Cell shown = image.winner(column);
             Cell given = event.body.cells().length > column ? event.body.cell(column) : null;
             boolean isBare = image.rel().keyPlace[column] >= 0
-                    || shown.kind().compareTo(Cell.Kind.DEFAULT) <= 0 && given == null;
+                    || (shown.kind().compareTo(Cell.Kind.DEFAULT) <= 0 && given == null);
             boolean uncovers = image.rel().keyPlace[column] < 0
                     && !event.counted
                     && event.tau.isAfter(shown.age())
@@ -204,7 +224,7 @@ final class Blame {
                 .anyMatch(witness -> witness.claim().birth().equals(support.birth()));
     }
 
-    private static boolean isSame(Cell chain, Cell shown) {
+    private static boolean isSame(@Nullable Cell chain, Cell shown) {
         for (Cell given = chain; given != null; given = given.next()) {
             if (given.value().equals(shown.value())
                     && (given.age().equals(shown.age()) || given.age().clock() == 1)) {
@@ -214,7 +234,7 @@ final class Blame {
         return false;
     }
 
-    /** 0 if it does not show. For a counted claim it is the worst, or the first, of those who have added matches, or removed them. */
+    /** None if it does not show. For a counted claim it is the worst, or the first, of those who have added matches, or removed them. */
     private Tau writer(Row item, Event event, boolean adds, boolean isFirst) {
         if (event.counted ? event.kind != State.START : !visibility.shows(event)) {
             return Tau.NONE;
@@ -236,56 +256,7 @@ final class Blame {
     }
 
     private boolean isShown(Tau txn) {
-        return !visibility.pending.containsValue(txn)
-                || Part.allOf(batch, txn).stream().anyMatch(part -> !visibility.isPending(part.serial()));
-    }
-
-    /**
-     * The first remote transaction that shows in an item and cannot do without a held one, or 0. It updates a row that only that one
-     * supports, brings a value that was computed from it, or takes a key that only its hold keeps.
-     */
-    Tau follower(Row row) {
-        Tau[] first = {Tau.NONE};
-        visibility.fold(row, (shown, event) -> {
-            if (first[0].isNone() && !event.counted && event.txn.origin() != plan.self && follows(row, shown, event)) {
-                first[0] = event.txn;
-            }
-        });
-        return first[0];
-    }
-
-    private boolean follows(Row row, State shown, Event event) {
-        if (event.body.needs(event.txn).any(visibility::isHeld)) {
-            return true;
-        } else if (row.rel.isBindings
-                || event.kind != State.START && event.kind != State.CHANGE
-                || !event.body.isForReaders()
-                || row.shownBase == row.base
-                        && row.events.stream()
-                                .noneMatch(other ->
-                                        other.tau.isBefore(event.tau) && visibility.isHeld(visibility.writer(other)))) {
-            return false;
-        }
-        Life visible = shown.live(row.rel);
-        Life before = row.stateAt(event.tau.txn().previous()).live(row.rel);
-        if (event.kind == State.START && event.body.exists()) {
-            return visible != null
-                    && !visible.births.has(event.body.birth())
-                    && (before == null || !before.births.has(visible.birth))
-                    && visible.since.isBefore(event.tau.txn());
-        }
-        return before != null
-                && (visible == null || !visible.births.any(before.births::has))
-                && Arrays.stream(event.body.cells()).anyMatch(cell -> cell != null && cell != Cell.GONE)
-                && (event.body.birth().isNone() || before.births.has(event.body.birth()))
-                && !startsToo(row, event.tau.txn());
-    }
-
-    private boolean startsToo(Row row, Tau txn) {
-        return row.events.stream()
-                .anyMatch(other -> other.tau.txn().equals(txn)
-                        && other.kind == State.START
-                        && other.body.exists()
-                        && visibility.shows(other));
+        List<Part> parts = Part.allOf(batch, txn);
+        return parts.isEmpty() || parts.stream().anyMatch(part -> !visibility.isPending(part.serial()));
     }
 }

@@ -1,5 +1,8 @@
 package org.crosswalk.core.admission.holds;
 
+import static java.util.Objects.requireNonNull;
+
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -15,40 +18,34 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.ValueException;
+import org.jspecify.annotations.Nullable;
 
 /** The schema's rules, and the visible rows that have given values. */
 public final class Constraints {
     /** Some columns of a table: its key, a UNIQUE rule, or a foreign key. */
     public record Columns(Rel rel, int[] columns, Rel.Access access, long id) {
         /** Null if one is NULL. */
-        public Value[] of(Value[] row) {
+        public Value @Nullable [] of(Value @Nullable [] row) {
             if (row == null) {
                 return null;
             }
             Value[] values = new Value[columns.length];
             for (int i = 0; i < values.length; i++) {
-                if ((values[i] = row[columns[i]]) instanceof Value.Null) {
+                values[i] = row[columns[i]];
+                if (values[i] instanceof Value.Null) {
                     return null;
                 }
             }
             return values;
         }
 
-        public boolean differ(Value[] a, Value[] b) {
+        public boolean differ(Value @Nullable [] a, Value @Nullable [] b) {
             for (int i = 0; i < columns.length && a != null && b != null; i++) {
                 if (!a[columns[i]].equals(b[columns[i]])) {
                     return true;
                 }
             }
-            return a == null != (b == null);
-        }
-
-        long slot(Value[] values) {
-            long hash = id;
-            for (Value value : values) {
-                hash = (hash + value.hashCode()) * 0x9E3779B97F4A7C15L;
-            }
-            return hash;
+            return (a == null) != (b == null);
         }
 
         String describe(Value[] values) {
@@ -98,7 +95,10 @@ public final class Constraints {
 
     private static Columns columns(Rel rel, List<Integer> columns, int role) {
         return new Columns(
-                rel, Rel.ints(columns), rel.access(columns), Rel.hash((rel.index + " " + columns + role).getBytes()));
+                rel,
+                Rel.ints(columns),
+                rel.access(columns),
+                Rel.hash((rel.index + " " + columns + role).getBytes(StandardCharsets.UTF_8)));
     }
 
     public Rules of(Rel rel) {
@@ -129,7 +129,7 @@ public final class Constraints {
                     Row first = isMerged
                             ? rows.get(
                                     by.rel,
-                                    shown.row(by.rel, item.key)
+                                    requireNonNull(shown.row(by.rel, item.key))
                                             .parts()
                                             .getFirst()
                                             .key())
@@ -144,7 +144,7 @@ public final class Constraints {
     }
 
     /** What is wrong with a row by itself, or null. */
-    static Flaw flaw(Table table, Value[] row) {
+    static @Nullable Flaw flaw(Table table, Value[] row) {
         for (int c = 0; c < row.length; c++) {
             Table.Column column = table.columns().get(c);
             try {

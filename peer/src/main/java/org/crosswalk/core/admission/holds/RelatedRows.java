@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Plan;
@@ -24,17 +23,13 @@ final class RelatedRows {
     private final Rows rows;
     private final Visibility visibility;
     /** One index for each column that can hold a placeholder. */
-    private final List<Rel.Access> mentions = new ArrayList<>();
+    private final List<Rel.Access> mentions;
 
     RelatedRows(Plan plan, Rows rows, Visibility visibility) {
         this.plan = plan;
         this.rows = rows;
         this.visibility = visibility;
-        for (Rel rel : plan.rels) {
-            IntStream.range(0, rel.width)
-                    .filter(column -> rel.mayBeUnknown[column])
-                    .forEach(column -> mentions.add(rel.access(List.of(column))));
-        }
+        mentions = Visibility.placeholderIndexes(plan);
     }
 
     /** {@code seen} are the values whose rows were given before. */
@@ -65,7 +60,7 @@ final class RelatedRows {
                         .anyMatch(event ->
                                 event.body.cells().length > Binding.OFFER && event.body.cell(Binding.OFFER) != null))
                 .count();
-        return fills > 1 || fills == 1 && row.key.getFirst().isReal();
+        return fills > 1 || (fills == 1 && row.key.getFirst().isReal());
     }
 
     List<Row> spellings(Row row) {
@@ -109,7 +104,7 @@ final class RelatedRows {
                 ? all
                 : all.stream()
                         .filter(item -> values.stream()
-                                .allMatch(value -> !item.rel.isBindings && item.key.contains(value)
+                                .allMatch(value -> (!item.rel.isBindings && item.key.contains(value))
                                         || everGiven(item).contains(value)))
                         .toList();
     }
@@ -118,7 +113,7 @@ final class RelatedRows {
         List<Value> values = new ArrayList<>();
         rows.reach(item, Tau.NONE);
         for (Event event : item.events) {
-            if (!event.isAnti() && (event.died == 0 || visibility.isPending(event.died))) {
+            if (!event.isAnti() && visibility.mayShow(event)) {
                 values.addAll(Plan.valuesOf(event.body));
             }
         }

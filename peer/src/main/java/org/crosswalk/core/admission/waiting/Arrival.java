@@ -10,43 +10,47 @@ import java.util.function.Supplier;
 import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** Files the changes of one message or own transaction behind the curtain, and works out from their provenance what they need. */
+/** Files the changes of one message or own transaction as pending, and works out from their provenance which waves they need. */
 public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     public enum Kind {
         OWN,
         REMOTE,
+        /** A neighbour that has lost its disk says all again. */
         REPAIR,
         /** This peer is getting its rows back. What is settled needs no turn. */
         SUPPLY
     }
 
-    final Map<Tau, PendingWrite> slips = new LinkedHashMap<>(2);
-
-    final List<Change> watched = new ArrayList<>(0);
     private final Gate gate;
+    private final Visibility visibility;
     private final Replay replay;
     private final Tau wave;
     private final Kind kind;
-    /** The link on which it was stuck, or 0. It excuses nothing that is stuck there. */
+    /** The link on which it was stuck, or 0. */
     private final int via;
 
-    private PendingWrite main;
+    private final Map<Tau, PendingWrite> writes = new LinkedHashMap<>(2);
+    private final List<Change> mayOverrule = new ArrayList<>(0);
     private long roundBegan;
 
     public Arrival(Gate gate, Replay replay, Tau wave, Kind kind, int via) {
-        this.via = via;
         this.gate = gate;
         this.replay = replay;
         this.wave = wave;
         this.kind = kind;
+        this.via = via;
+        visibility = gate.visibility();
     }
 
     /** Each round of the rules within this peer has new serials. */
@@ -58,185 +62,213 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     @Override
     public void restsOn(Collection<Tau> transactions) {
-        if (!transactions.isEmpty() && kind == Kind.REMOTE) {
+        if (kind == Kind.REMOTE) {
             transactions.forEach(txn -> need(main(), txn));
         }
     }
 
+    /** What it adds to its own wave. */
     public PendingWrite main() {
-        return main != null ? main : slip(wave);
+        return writes.get(wave) instanceof PendingWrite main ? main : write(wave);
     }
 
-    private PendingWrite slip(Tau of) {
-        PendingWrite slip = of.equals(wave) ? main : slips.get(of);
-        if (slip == null) {
-            slips.put(of, slip = new PendingWrite(of, kind == Kind.REPAIR));
-            main = of.equals(wave) ? slip : main;
+    Collection<PendingWrite> writes() {
+        return writes.values();
+    }
+
+    /** The changes that {@link Constants} must check once all are stored. */
+    List<Change> mayOverrule() {
+        return mayOverrule;
+    }
+
+    private PendingWrite write(Tau owner) {
+        PendingWrite write = writes.computeIfAbsent(owner, _ -> new PendingWrite(owner, kind == Kind.REPAIR));
+        if (write.lastSerial() <= roundBegan) {
+            write.addSerial(replay.nextSerial(), visibility);
         }
-        if (slip.serials.isEmpty() || slip.serials.getLast() <= roundBegan) {
-            slip.serials.add(replay.nextSerial());
-            gate.visibility.pending.put(replay.serial, of);
-        }
-        return slip;
+        return write;
     }
 
     @Override
     public long serialOf(Row row, Change change, long tally) {
         if (!row.rel.hasRows) {
-            return slip(wave).serials.getLast();
+            return write(wave).lastSerial();
         }
-        Tau txn = change.txn;
-        PendingWrite slip = slip(
-                kind == Kind.REPAIR && waveOfTwin(row, change) instanceof Tau hidden ? hidden : owner(change, txn));
-        Part part = slip.parts.get(txn);
-        if (part == null) {
-            slip.parts.put(txn, part = new Part(txn, slip.serials.getFirst()));
-        }
+        PendingWrite write = write(owner(row, change));
         if (change.kind == Change.COUNT) {
-            part.counts()
-                    .add(new Part.Count(
-                            row.id, tally, change.feed, change.count, change.count < 0 ? change.body : null));
-            gate.visibility.hide(part.counts().getLast(), 1);
+            write.addCount(change.txn, new Part.Count(row.id, tally, change.feed, change.count), visibility);
         } else {
-            part.rows().add(row.id);
-        }
-        // A repair does not know which edit it repeats.
-        boolean isRepeated = kind != Kind.REMOTE
-                && kind != Kind.OWN
-                && (slip.wave.equals(txn) || kind == Kind.REPAIR)
-                && change.count > 0
-                && NoticeWriter.birth(change).clock() > 1;
-        if ((kind == Kind.REMOTE || isRepeated)
-                && Excuse.of(
-                                gate.plan,
-                                change,
-                                isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit),
-                                via)
-                        instanceof Excuse excuse) {
-            slip.excuses.add(excuse);
-            if (kind == Kind.REPAIR) {
-                main().excuses.add(excuse);
+            write.addRow(change.txn, row.id);
+            if (visibility.strictInsert(change.kind, change.body) instanceof Tau insert) {
+                write.addRow(insert, row.id);
             }
         }
+        noteExcuse(write, change);
         if (kind == Kind.REMOTE) {
-            gate.doubts.note(change, slip.doubted);
+            gate.staleRows().addPassed(change, write.staleRows());
         }
-        if (gate.constants.mayOverrule(change)) {
-            watched.add(change);
+        if (gate.constants().mayOverrule(change)) {
+            mayOverrule.add(change);
         }
         if (kind != Kind.OWN) {
-            noteNeeds(slip, row, change, txn);
+            noteNeeds(write, row, change);
         }
-        return slip.serials.getLast();
+        return write.lastSerial();
+    }
+
+    /** The wave that a change shows with. A repair leaves an open transaction's events to that one. So does an own edit with what rules make of a row that is on its way. */
+    private Tau owner(Row row, Change change) {
+        return switch (kind) {
+            case REMOTE -> wave;
+            case OWN ->
+                change.feed != 0 && change.kind != State.END && gate.isOpen(change.body.root())
+                        ? change.body.root()
+                        : wave;
+            case REPAIR ->
+                waveOfTwin(row, change) instanceof Tau twins ? twins : gate.isOpen(change.txn) ? change.txn : wave;
+            case SUPPLY ->
+                change.feed != 0 && (gate.mayNeedOpen(change.txn) || carriesOpen(change.body)) ? change.txn : wave;
+        };
+    }
+
+    private boolean carriesOpen(Claim body) {
+        return gate.isOpen(body.root())
+                || Arrays.stream(body.cells()).anyMatch(cell -> cell != null && gate.isOpen(cell.author()));
     }
 
     /** What a repair only repeats shows when its twin does: with the wave that has brought or taken back that one, or at once. Else null. */
-    private Tau waveOfTwin(Row row, Change change) {
+    private @Nullable Tau waveOfTwin(Row row, Change change) {
         Tau found = null;
-        for (int i = row.events.size() - 1;
-                i >= 0 && change.kind != Change.COUNT && row.events.get(i).tau.isAtLeast(change.tau);
-                i--) {
-            Event twin = row.events.get(i);
-            if (!twin.tau.equals(change.tau)
-                    || (int) twin.source != change.source
-                    || twin.kind != change.kind
-                    || twin.isAnti()
-                    || !twin.body.equals(change.body)) {
+        for (Event twin : change.kind == Change.COUNT ? List.<Event>of() : row.events.reversed()) {
+            if (twin.tau.isBefore(change.tau)) {
+                break;
+            } else if (!isTwin(twin, change)) {
                 continue;
             }
-            Tau bringer = gate.visibility.pending.get(twin.born);
+            Tau bringer = visibility.pendingWave(twin.born);
             if (change.count < 0
                     && twin.feed() < change.feed
-                    && gate.visibility.pending.get(twin.died) instanceof Tau taker
+                    && visibility.pendingWave(twin.died) instanceof Tau taker
                     && !taker.equals(wave)) {
                 return taker;
-            } else if (bringer == null && change.count > 0) {
+            } else if (change.count > 0 && bringer == null) {
                 found = wave;
-            } else if (bringer != null && !bringer.equals(wave) && change.count > 0 && found == null) {
+            } else if (change.count > 0 && found == null && !wave.equals(bringer)) {
                 found = bringer;
             }
         }
         return found;
     }
 
-    /** A repair leaves an open transaction's events to that one. So does an own edit with what rules make of a row that is on its way. */
-    private Tau owner(Change change, Tau txn) {
-        if (kind == Kind.REPAIR && gate.isOpen(txn)
-                || kind == Kind.SUPPLY
-                        && (gate.mayNeedOpen(txn)
-                                || gate.isOpen(change.body.root())
-                                || Arrays.stream(change.body.cells())
-                                        .anyMatch(cell -> cell != null && gate.isOpen(cell.author())))
-                        && change.feed != 0) {
-            return txn;
-        }
-        return kind == Kind.OWN && change.feed != 0 && change.kind != State.END && gate.isOpen(change.body.root())
-                ? change.body.root()
-                : wave;
+    private static boolean isTwin(Event event, Change change) {
+        return event.tau.equals(change.tau)
+                && (int) event.source == change.source
+                && event.kind == change.kind
+                && !event.isAnti()
+                && event.body.equals(change.body);
     }
 
-    /** A change waits for the open waves that wrote what it carries, for those that start or end its statement, and for its origin's last change of that. */
-    private void noteNeeds(PendingWrite slip, Row row, Change change, Tau txn) {
-        if (!slip.wave.equals(wave)) {
-            slip.needs.add(wave);
+    /** A repair does not know which edit it repeats, and so excuses by the row's birth. */
+    private void noteExcuse(PendingWrite write, Change change) {
+        boolean isRepeated =
+                (kind == Kind.REPAIR || (kind == Kind.SUPPLY && write.wave().equals(change.txn)))
+                        && change.count > 0
+                        && NoticeWriter.birth(change).clock() > 1;
+        if ((kind == Kind.REMOTE || isRepeated)
+                && Excuse.of(
+                                gate.plan(),
+                                change,
+                                isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit),
+                                via)
+                        instanceof Excuse excuse) {
+            write.excuses().add(excuse);
+            if (kind == Kind.REPAIR) {
+                main().excuses().add(excuse);
+            }
+        }
+    }
+
+    /** A change needs the open waves that wrote what it carries, those that start or end its statement, and its origin's last change of that. */
+    private void noteNeeds(PendingWrite write, Row row, Change change) {
+        boolean isOfOtherWave = !write.wave().equals(wave);
+        if (isOfOtherWave) {
+            write.needs().add(wave);
         }
         // A change of the past rests on what that transaction's own wave has brought, even if it is this peer's.
-        if (!txn.equals(slip.wave) && gate.hasSlips(txn)) {
-            slip.needs.add(txn);
+        if (!change.txn.equals(write.wave()) && gate.hasWrites(change.txn)) {
+            write.needs().add(change.txn);
         }
         if (change.count < 0 && change.kind != Change.COUNT) {
             return;
         }
-        need(slip, txn);
-        need(slip, change.body.root());
-        for (Cell first : change.body.cells()) {
+        need(write, change.txn);
+        needAuthors(write, change.body);
+        if (change.kind != Change.COUNT) {
+            if (isOfOtherWave) {
+                precedeLater(write, row, change);
+            }
+            needEarlier(write, row, change);
+        }
+    }
+
+    private void needAuthors(PendingWrite write, Claim body) {
+        Tau root = body.root();
+        need(write, root);
+        for (Cell first : body.cells()) {
             for (Cell cell = first; cell != null; cell = cell.next()) {
-                if (!cell.author().equals(change.body.root())) {
-                    need(slip, cell.author());
+                if (!cell.author().equals(root)) {
+                    need(write, cell.author());
                 }
             }
         }
-        if (!slip.wave.equals(wave) && change.kind != Change.COUNT) {
-            noteNeedsOfLater(slip, row, change);
-        }
-        boolean isOrdered = false;
-        for (int i = row.events.size() - 1; i >= 0 && change.kind != Change.COUNT && !isOrdered; i--) {
-            Event event = row.events.get(i);
-            if (event.tau.isBefore(change.tau)
-                    && event.feed() == change.feed
-                    && (int) event.source == change.source
-                    && gate.visibility.pending.get(event.born) instanceof Tau other
-                    && !other.equals(slip.wave)) {
-                isOrdered = other.origin() == slip.wave.origin();
-                if (isOrdered || event.kind != State.CHANGE && (change.kind == State.CHANGE || event.body.exists())) {
-                    slip.needs.add(other);
+    }
+
+    private void needEarlier(PendingWrite write, Row row, Change change) {
+        for (Event event : row.events.reversed()) {
+            if (event.tau.isBefore(change.tau) && otherWaveOfStatement(write, event, change) instanceof Tau other) {
+                boolean isSameOrigin = other.origin() == write.wave().origin();
+                if (isSameOrigin
+                        || (event.kind != State.CHANGE && (change.kind == State.CHANGE || event.body.exists()))) {
+                    write.needs().add(other);
                 }
                 if (event.kind == State.START && event.body.root().equals(other) && change.kind == State.CHANGE) {
-                    slip.inserts.add(other);
+                    write.inserts().add(other);
+                }
+                if (isSameOrigin) {
+                    return;
                 }
             }
         }
     }
 
     /** A repair may bring a statement's events in any order. */
-    private void noteNeedsOfLater(PendingWrite slip, Row row, Change change) {
-        for (int i = row.events.size() - 1; i >= 0 && row.events.get(i).tau.isAfter(change.tau); i--) {
-            Event event = row.events.get(i);
-            if (event.feed() == change.feed
-                    && (int) event.source == change.source
-                    && gate.visibility.pending.get(event.born) instanceof Tau other
-                    && !other.equals(slip.wave)
+    private void precedeLater(PendingWrite write, Row row, Change change) {
+        for (Event event : row.events.reversed()) {
+            if (!event.tau.isAfter(change.tau)) {
+                return;
+            }
+            if (otherWaveOfStatement(write, event, change) instanceof Tau other
                     && !other.isRepair()
-                    && (other.origin() == slip.wave.origin()
-                            || change.kind != State.CHANGE && (event.kind == State.CHANGE || change.body.exists()))) {
-                slip(other).needs.add(slip.wave);
+                    && (other.origin() == write.wave().origin()
+                            || (change.kind != State.CHANGE && (event.kind == State.CHANGE || change.body.exists())))) {
+                write(other).needs().add(write.wave());
             }
         }
     }
 
-    private void need(PendingWrite slip, Tau stamp) {
-        if (!stamp.equals(slip.wave) && gate.isOpen(stamp)) {
-            slip.needs.add(stamp);
+    /** The wave with which an event of the change's statement is pending, unless that is the write's own. Else null. */
+    private @Nullable Tau otherWaveOfStatement(PendingWrite write, Event event, Change change) {
+        return event.feed() == change.feed
+                        && (int) event.source == change.source
+                        && visibility.pendingWave(event.born) instanceof Tau other
+                        && !other.equals(write.wave())
+                ? other
+                : null;
+    }
+
+    private void need(PendingWrite write, Tau stamp) {
+        if (!stamp.equals(write.wave()) && gate.isOpen(stamp)) {
+            write.needs().add(stamp);
         }
     }
 }

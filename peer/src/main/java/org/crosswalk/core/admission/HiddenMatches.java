@@ -1,0 +1,190 @@
+package org.crosswalk.core.admission;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.replay.Tally;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many matches of each counted claim are pending or held. Such a claim shows if one match of it does. Its row has
+ * events only for the first and last few, and those may be the hidden ones, so some events are shown or hidden in spite of
+ * their transactions.
+ */
+public final class HiddenMatches {
+    /** Of one claim: the sum of the hidden counts, the matches that they take away, and how many counts they are. */
+    private record Hidden(long tally, int feed, long matches, long ended, int counts) {
+        long source() {
+            return Tally.source(feed, tally);
+        }
+
+        Hidden plus(Hidden more) {
+            return new Hidden(tally, feed, matches + more.matches, ended + more.ended, counts + more.counts);
+        }
+    }
+
+    private final Batch batch;
+    private final Rows rows;
+    private final Visibility visibility;
+    private final SpillMap<Key, Map<Long, Hidden>> byRow;
+
+    HiddenMatches(Batch batch, Rows rows, Visibility visibility) {
+        this.batch = batch;
+        this.rows = rows;
+        this.visibility = visibility;
+        byRow = new SpillMap<>(
+                batch,
+                SpillMap.Name.MATCHES,
+                SpillMap.USUAL_SIZE,
+                new SpillMap.Codec<>((row, out) -> out.raw(row.bytes()), HiddenMatches::write, HiddenMatches::read));
+    }
+
+    private static void write(Map<Long, Hidden> ofRow, Encoder out) {
+        ofRow.values()
+                .forEach(one -> out.fixed64(one.tally)
+                        .number(one.feed)
+                        .signed(one.matches)
+                        .signed(one.ended)
+                        .signed(one.counts));
+    }
+
+    private static Map<Long, Hidden> read(Decoder in) {
+        Map<Long, Hidden> ofRow = new HashMap<>(4);
+        while (in.hasMore()) {
+            Hidden one = new Hidden(in.fixed64(), in.integer(), in.signed(), in.signed(), (int) in.signed());
+            ofRow.put(one.tally, one);
+        }
+        return ofRow;
+    }
+
+    void trim() {
+        byRow.trim();
+    }
+
+    public void hide(Part.Count count) {
+        add(count, 1);
+    }
+
+    public void uncover(Part.Count count) {
+        add(count, -1);
+    }
+
+    private void add(Part.Count count, int sign) {
+        Map<Long, Hidden> ofRow = byRow.get(count.row());
+        if (ofRow == null) {
+            ofRow = new HashMap<>(4);
+            byRow.put(count.row(), ofRow);
+        }
+        long more = count.more();
+        Hidden sum = ofRow.merge(
+                count.tally(),
+                new Hidden(count.tally(), count.feed(), sign * more, sign * Math.max(0, -more), sign),
+                Hidden::plus);
+        if (sum.counts == 0 && ofRow.remove(count.tally()) != null && ofRow.isEmpty()) {
+            byRow.remove(count.row());
+        }
+    }
+
+    /** Whether some choice of holds may leave the claim without a match, before or after this count is hidden or uncovered. */
+    public boolean mayTip(Part.Count count, boolean isToBeHidden) {
+        long most = isToBeHidden ? Math.max(0, count.more()) : 0;
+        if (byRow.get(count.row()) instanceof Map<Long, Hidden> ofRow
+                && ofRow.get(count.tally()) instanceof Hidden hidden) {
+            most += hidden.matches + hidden.ended;
+        }
+        return new Tally(batch, count.tally()).total() <= most;
+    }
+
+    /** The row's events that show although their transactions do not, or the other way round. */
+    Set<Event> exceptions(Row row) {
+        Map<Long, Hidden> ofRow = byRow.get(row.id);
+        if (ofRow == null) {
+            return Set.of();
+        }
+        Set<Event> exceptions = new HashSet<>(0);
+        for (Hidden hidden : ofRow.values()) {
+            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches;
+            if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
+                rows.reach(row, Tau.NONE);
+            }
+            addExceptions(row, hidden, hasMatch, exceptions);
+        }
+        return exceptions;
+    }
+
+    /** Whether the row's checkpoint is enough to show a claim that has a match. */
+    private boolean isKnownToShow(Row row, Hidden hidden) {
+        return row.state().statementOf(hidden.source()) instanceof Statement known
+                && row.shownBase == row.base
+                && !(visibility.hasHolds() && known.said().needs(Tau.NONE).any(visibility::isHeld));
+    }
+
+    private void addExceptions(Row row, Hidden hidden, boolean hasMatch, Set<Event> exceptions) {
+        long source = hidden.source();
+        List<Event> starts = new ArrayList<>(2);
+        Event lastStart = null;
+        boolean hasEnded = false;
+        for (Event event : row.events) {
+            if (event.source == source && event.kind == State.START && visibility.mayShow(event)) {
+                starts.add(event);
+                lastStart = event;
+            } else if (event.source == source && event.kind == State.END && visibility.shows(event)) {
+                hasEnded = true;
+                starts.clear();
+            }
+        }
+        boolean isOn =
+                starts.stream().anyMatch(visibility::shows) || (!hasEnded && row.shownBase.statementOf(source) != null);
+        boolean isToShow = hasMatch && !(lastStart != null && repeatsWhatIsHeld(lastStart, hidden.tally));
+        if (isOn && !isToShow) {
+            starts.stream().filter(visibility::shows).forEach(exceptions::add);
+        } else if (!isOn && isToShow && !starts.isEmpty()) {
+            exceptions.add(starts.getFirst());
+        } else if (!isOn && isToShow) {
+            reopen(row, source, lastStart, exceptions);
+        }
+    }
+
+    /** Shows a claim's last start, and hides the ends after it. */
+    private void reopen(Row row, long source, @Nullable Event lastStart, Set<Event> exceptions) {
+        if (lastStart != null && !visibility.shows(lastStart)) {
+            exceptions.add(lastStart);
+        }
+        for (Event event : row.events) {
+            if (event.source == source
+                    && event.kind == State.END
+                    && (lastStart == null || event.tau.isAfter(lastStart.tau))
+                    && visibility.shows(event)) {
+                exceptions.add(event);
+            }
+        }
+    }
+
+    /** Another match that repeats what a held transaction has entered and brought here does not show it. */
+    private boolean repeatsWhatIsHeld(Event start, long tally) {
+        return visibility.hasHolds()
+                && start.body.needs(Tau.NONE).any(txn -> visibility.isHeld(txn) && matchesBroughtBy(txn, tally) > 0);
+    }
+
+    private long matchesBroughtBy(Tau txn, long tally) {
+        return Part.allOf(batch, txn).stream()
+                .filter(part -> !visibility.isPending(part.serial()))
+                .flatMap(part -> part.counts().stream())
+                .filter(count -> count.tally() == tally)
+                .mapToLong(Part.Count::more)
+                .sum();
+    }
+}

@@ -1,0 +1,26 @@
+package org.crosswalk.core.admission;
+
+import java.util.BitSet;
+
+/** Tells of most keys that they were never added, in a fixed amount of memory. That spares a look into the store. */
+public final class KeyFilter {
+    private static final int BITS = 22;
+
+    private BitSet bits = new BitSet();
+
+    public void add(long hash) {
+        bits.set(bit(hash));
+    }
+
+    public boolean mayHave(long hash) {
+        return bits.get(bit(hash));
+    }
+
+    public void clear() {
+        bits = new BitSet();
+    }
+
+    private static int bit(long hash) {
+        return (int) ((hash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BITS));
+    }
+}

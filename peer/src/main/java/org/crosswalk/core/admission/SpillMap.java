@@ -1,0 +1,113 @@
+package org.crosswalk.core.admission;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map whose oldest entries go to the store when there are many, and come back when they are asked for. It is empty at
+ * each start. Only {@link #trim} writes, so it may be used while the batch is marked.
+ */
+public final class SpillMap<K, V> {
+    /** Each map has its own keys in the store. */
+    public enum Name {
+        PENDING,
+        HELD,
+        MATCHES,
+        PARKED
+    }
+
+    public record Codec<K, V>(BiConsumer<K, Encoder> key, BiConsumer<V, Encoder> write, Function<Decoder, V> read) {}
+
+    /** How many entries a peer keeps in the heap for each map. */
+    public static final int USUAL_SIZE = 8_192;
+
+    private final Batch batch;
+    private final Name name;
+    private final int most;
+    private final Codec<K, V> codec;
+    private final LinkedHashMap<K, V> inHeap = new LinkedHashMap<>();
+    /** Their records in the store no longer count. */
+    private final Set<K> fetched = new HashSet<>();
+
+    private final KeyFilter filter = new KeyFilter();
+    private int inStore;
+
+    public SpillMap(Batch batch, Name name, int most, Codec<K, V> codec) {
+        this.batch = batch;
+        this.name = name;
+        this.most = most;
+        this.codec = codec;
+        LargeScan.forEach(batch, prefix(), (key, _) -> batch.delete(key), batch::commit);
+    }
+
+    private Encoder prefix() {
+        return Space.SPILL.key().text(name.name());
+    }
+
+    private Encoder storeKey(K key) {
+        Encoder out = prefix();
+        codec.key.accept(key, out);
+        return out;
+    }
+
+    public int size() {
+        return inHeap.size() + inStore;
+    }
+
+    public boolean isEmpty() {
+        return size() == 0;
+    }
+
+    /** The value may be changed in place until the next {@link #trim}. */
+    public @Nullable V get(K key) {
+        V value = inHeap.get(key);
+        if (value == null
+                && inStore > 0
+                && filter.mayHave(key.hashCode())
+                && !fetched.contains(key)
+                && batch.get(storeKey(key)) instanceof byte[] record) {
+            value = codec.read.apply(new Decoder(record));
+            inHeap.put(key, value);
+            fetched.add(key);
+            inStore--;
+        }
+        return value;
+    }
+
+    public void put(K key, V value) {
+        remove(key);
+        inHeap.put(key, value);
+    }
+
+    public @Nullable V remove(K key) {
+        return get(key) == null ? null : inHeap.remove(key);
+    }
+
+    /** Only while nobody has a value in hand, and the batch is not marked. */
+    public void trim() {
+        if (!fetched.isEmpty()) {
+            fetched.forEach(key -> batch.delete(storeKey(key)));
+            fetched.clear();
+            if (inStore == 0) {
+                filter.clear();
+            }
+        }
+        while (inHeap.size() > most) {
+            Map.Entry<K, V> oldest = inHeap.pollFirstEntry();
+            Encoder record = new Encoder();
+            codec.write.accept(oldest.getValue(), record);
+            batch.put(storeKey(oldest.getKey()), record);
+            filter.add(oldest.getKey().hashCode());
+            inStore++;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.List;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.value.Tau;
+
+/**
+ * Why the visible rows cannot stay as they are.
+ *
+ * @param culprit the writer to be held for it; none if nobody was looked for
+ * @param weighed the rows by whose events the culprit was chosen
+ */
+record Fault(String reason, String message, Row row, Tau culprit, List<Row> weighed) {
+    /** In the order in which they are mended. */
+    enum Kind {
+        /** A transaction cannot do without one that is held. */
+        FOLLOWS,
+        /** A row breaks a type, NOT NULL or CHECK by itself. */
+        ALONE,
+        UNIQUE,
+        FOREIGN_KEY
+    }
+
+    static Fault follower(Row row, Tau culprit) {
+        return new Fault("row_held", "it cannot do without a transaction that is held", row, culprit, List.of());
+    }
+
+    static Fault overtaker(Row row, Tau culprit) {
+        return new Fault("row_held", "an earlier transaction of its origin is held", row, culprit, List.of());
+    }
+}

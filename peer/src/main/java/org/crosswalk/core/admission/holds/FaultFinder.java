@@ -1,0 +1,215 @@
+package org.crosswalk.core.admission.holds;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.admission.holds.Constraints.Flaw;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Binding;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** One search for faults among the rows of a trial. */
+final class FaultFinder {
+    enum Purpose {
+        /** Faults of all that has changed in the trial, each with its culprit. */
+        HOLD,
+        /** Whether what has changed last has a fault. */
+        LIFT,
+        /** Which rows have a fault. */
+        CHECK,
+        /** Whether an own transaction is to be refused. */
+        REFUSE
+    }
+
+    private final Plan plan;
+    private final Rows rows;
+    private final Visibility visibility;
+    private final Constraints constraints;
+    private final Blame blame;
+    private final Purpose purpose;
+
+    FaultFinder(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Blame blame, Purpose purpose) {
+        this.plan = plan;
+        this.rows = rows;
+        this.visibility = visibility;
+        this.constraints = constraints;
+        this.blame = blame;
+        this.purpose = purpose;
+    }
+
+    /** The faults of the first kind that there are. */
+    List<Fault> first(Collection<TrialRow> among) {
+        List<Fault> faults = new ArrayList<>();
+        for (Fault.Kind kind : Fault.Kind.values()) {
+            if (faults.isEmpty() && (kind != Fault.Kind.FOLLOWS || purpose != Purpose.REFUSE)) {
+                among.forEach(item -> find(kind, item, faults));
+            }
+        }
+        return faults;
+    }
+
+    void find(Fault.Kind kind, TrialRow item, List<Fault> faults) {
+        Value[] sound = purpose == Purpose.LIFT ? item.previous() : item.sound();
+        switch (kind) {
+            case FOLLOWS -> {
+                if (item.follower.isSome()) {
+                    faults.add(Fault.follower(item.row, item.follower));
+                }
+            }
+            case ALONE -> findFlaw(item, sound, faults);
+            case UNIQUE -> {
+                findTakenId(item, faults);
+                findClashes(item, sound, faults);
+            }
+            case FOREIGN_KEY -> {
+                findMissingParents(item, sound, faults);
+                findLeftChildren(item, sound == null && item.isUntested ? item.before : sound, faults);
+            }
+        }
+    }
+
+    private Tau culprit(Supplier<Tau> search) {
+        return purpose == Purpose.HOLD ? search.get() : Tau.NONE;
+    }
+
+    private void findFlaw(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        Row row = item.row;
+        if (item.now() instanceof Value[] now
+                && !Arrays.equals(now, sound)
+                && Constraints.flaw(row.rel.table, now) instanceof Flaw flaw) {
+            faults.add(new Fault(
+                    flaw.reason(),
+                    flaw.message(),
+                    row,
+                    culprit(() -> blame.writer(row, flaw.columns())),
+                    blame.items(row, flaw.columns())));
+        }
+    }
+
+    private void findClashes(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        for (Columns unique : constraints.of(item.row.rel).uniques()) {
+            if (unique.differ(sound, item.now()) && unique.of(item.now()) instanceof Value[] values) {
+                List<Row> rivals = constraints.having(unique, values, Integer.MAX_VALUE);
+                if (rivals.size() > 1) {
+                    Tau weakest = culprit(() -> rivals.stream()
+                            .map(rival -> blame.claimant(rival, unique.columns()))
+                            .reduce(Tau.NONE, (one, other) -> blame.weaker(item.row.rel, one, other)));
+                    List<Row> weighed = rivals.stream()
+                            .flatMap(rival -> blame.items(rival, rival.rel.key).stream())
+                            .toList();
+                    faults.add(new Fault(
+                            "unique", "another row has " + unique.describe(values), item.row, weakest, weighed));
+                }
+            }
+        }
+    }
+
+    /** A row has no id, since another has the one that it was given. */
+    private void findTakenId(TrialRow item, List<Fault> faults) {
+        if (!(item.now() instanceof Value[] now) || !plan.owners.contains(item.row.rel)) {
+            return;
+        }
+        Value id = now[item.row.rel.key[0]];
+        if (Unknown.canBeBound(id)
+                && visibility.tables().binding.clash(id) instanceof Binding.Clash(Rel rel, Value rival, boolean isFault)
+                && isFault) {
+            Row other = rival.isReal() ? rows.get(rel, List.of(rival)) : rows.get(plan.bindings, Binding.keyOf(rival));
+            faults.add(new Fault(
+                    "unique",
+                    "another row of " + rel.table.name() + " has the id that was filled in",
+                    item.row,
+                    culprit(() -> blame.weaker(
+                            rel,
+                            blame.filler(id),
+                            rival.isReal() ? blame.claimant(other, rel.key) : blame.filler(rival))),
+                    List.of(other, rows.get(plan.bindings, Binding.keyOf(id)))));
+        }
+    }
+
+    private void findMissingParents(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        for (Reference reference : constraints.of(item.row.rel).parents()) {
+            if (reference.child().differ(sound, item.now())
+                    && reference.child().of(item.now()) instanceof Value[] values
+                    && constraints.having(reference.parent(), values, 1).isEmpty()
+                    && !(purpose == Purpose.REFUSE && willGetParent(item.row, reference))) {
+                faults.add(missingParent(item.row, reference, values));
+            }
+        }
+    }
+
+    private void findLeftChildren(TrialRow item, Value @Nullable [] was, List<Fault> faults) {
+        for (Reference reference : constraints.of(item.row.rel).children()) {
+            if (reference.parent().differ(was, item.now())
+                    && reference.parent().of(was) instanceof Value[] values
+                    && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
+                    if (!(purpose == Purpose.REFUSE && isOnlyEcho(child, item.row))) {
+                        faults.add(missingParent(child, reference, values));
+                    }
+                }
+            }
+        }
+    }
+
+    private Fault missingParent(Row child, Reference reference, Value[] values) {
+        String message =
+                child.rel.table.name() + " refers to " + reference.parent().describe(values) + ", which is not there";
+        if (purpose != Purpose.HOLD) {
+            return new Fault("foreign_key", message, child, Tau.NONE, List.of());
+        }
+        Tau culprit = blame.writer(child, reference.child().columns());
+        List<Row> weighed = new ArrayList<>(blame.items(child, reference.child().columns()));
+        for (Row former : blame.formerParents(reference.parent(), values)) {
+            culprit =
+                    blame.worse(culprit, blame.writer(former, reference.parent().columns()));
+            weighed.add(former);
+        }
+        return new Fault("foreign_key", message, child, culprit, weighed);
+    }
+
+    /** What has come back of a row that an own transaction takes away will go too, unless it has been edited here. */
+    private boolean isOnlyEcho(Row child, Row parent) {
+        Image image = requireNonNull(visibility.tables().row(child.rel, child.key));
+        return parent.stateAt(parent.state().txn.previous()).live(parent.rel) instanceof Life gone
+                && image.parts().stream().allMatch(part -> part.life().marks.isEmpty())
+                && image.witnesses().stream().allMatch(witness -> isEchoOf(witness.claim(), gone, parent.rel));
+    }
+
+    private static boolean isEchoOf(Claim support, Life gone, Rel table) {
+        return (gone.births.has(support.birth()) && support.route().touches(table.id))
+                || (support.depth() > 0
+                        && gone.statements.stream()
+                                .anyMatch(own ->
+                                        own.isOwn() && own.claim().latest().equals(support.latest())));
+    }
+
+    /** After an own undo, a neighbour's child may lack its parent for a round trip, if that parent is the neighbour's to bring. It is held meanwhile. */
+    private boolean willGetParent(Row child, Reference reference) {
+        Tables shown = visibility.tables();
+        Image image = requireNonNull(shown.row(child.rel, child.key));
+        int[] columns = reference.child().columns();
+        return reference.parent().access().isKey()
+                && Arrays.stream(columns)
+                        .allMatch(column -> image.winner(column).route().size() > 1)
+                && shown.ghosts(reference.parent().rel(), image.at(columns)).stream()
+                        .noneMatch(ghost -> ghost.life().isDeleted)
+                && visibility.isRemote(blame.writer(child, columns));
+    }
+}

@@ -1,0 +1,206 @@
+package org.crosswalk.core.admission.holds;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.value.Tau;
+
+/** Brings a trial to its end: holds and lifts until the rows have no fault, and stores the holds that are left. */
+final class Settlement {
+    private final Rows rows;
+    private final Visibility visibility;
+    private final Constraints constraints;
+    private final RelatedRows related;
+    private final StandingHolds standing;
+    private final Trial trial;
+    private final StrictOrder strictOrder;
+    private final Function<FaultFinder.Purpose, FaultFinder> finders;
+
+    /** The writers that the trial holds, each with its faults. */
+    private final Map<Tau, List<Fault>> tried = new LinkedHashMap<>();
+    /** Those that it has held and then lifted, since other holds made that needless. */
+    private final Map<Tau, List<Fault>> needless = new HashMap<>();
+
+    Settlement(
+            Rows rows,
+            Visibility visibility,
+            Constraints constraints,
+            RelatedRows related,
+            StandingHolds standing,
+            Trial trial,
+            StrictOrder strictOrder,
+            Function<FaultFinder.Purpose, FaultFinder> finders) {
+        this.rows = rows;
+        this.visibility = visibility;
+        this.constraints = constraints;
+        this.related = related;
+        this.standing = standing;
+        this.trial = trial;
+        this.strictOrder = strictOrder;
+        this.finders = finders;
+    }
+
+    /** Returns the writers whose standing holds are lifted. */
+    Set<Tau> settle(List<PendingWrite> writes) {
+        Set<Tau> released = new HashSet<>();
+        Set<Tau> uncovered = new HashSet<>();
+        writes.forEach(write ->
+                write.transactions().stream().filter(visibility::isStrict).forEach(uncovered::add));
+        for (boolean isSettled = false; !isSettled; ) {
+            trial.refresh();
+            if (standing.isDisturbed()) {
+                List<Tau> removed = standing.removeDisturbed();
+                released.addAll(removed);
+                uncovered.addAll(removed);
+                startOver(removed);
+                continue;
+            }
+            List<Fault> faults = strictOrder.overtakers(tried.keySet(), uncovered);
+            faults = faults.isEmpty() ? finders.apply(FaultFinder.Purpose.HOLD).first(trial.rows()) : faults;
+            if (faults.isEmpty()) {
+                while (tried.size() > 1 && liftNeedless()) {}
+                isSettled = !standing.isDisturbed();
+            } else {
+                hold(faults);
+            }
+        }
+        store();
+        released.removeAll(tried.keySet());
+        tried.clear();
+        needless.clear();
+        return released;
+    }
+
+    /** The rule begins with nothing held, so all that can bear on each other are tried together. */
+    private void startOver(List<Tau> removed) {
+        List<Tau> all = new ArrayList<>(tried.keySet());
+        all.addAll(removed);
+        tried.clear();
+        needless.clear();
+        trial.setHeld(all, false);
+    }
+
+    private void hold(List<Fault> faults) {
+        faults.sort(Comparator.comparing(Fault::reason).thenComparing(Fault::message));
+        List<Tau> culprits = new ArrayList<>();
+        for (Fault fault : faults) {
+            checkState(fault.culprit().isSome(), "nobody to hold for: %s", fault.message());
+            weigh(fault.row());
+            fault.weighed().forEach(this::weigh);
+            Tau first = standing.firstOf(fault.culprit().origin());
+            if (fault.culprit().isBefore(first)) {
+                standing.disturb(first);
+            }
+            tried.computeIfAbsent(fault.culprit(), culprit -> {
+                        culprits.add(culprit);
+                        return new ArrayList<>();
+                    })
+                    .add(fault);
+        }
+        trial.setHeld(culprits, true);
+    }
+
+    /** A standing hold may hide a writer of this row who would be the culprit instead. */
+    private void weigh(Row row) {
+        standing.disturbWriters(Footprint.slot(row.id));
+        standing.disturbReaders(Footprint.matchesSlot(row.id));
+    }
+
+    /** A later hold may have made an earlier one needless. Returns whether it has lifted any. */
+    private boolean liftNeedless() {
+        int before = tried.size();
+        Set<Integer> blockedOrigins = new HashSet<>();
+        for (Tau writer : new TreeSet<>(tried.keySet())) {
+            boolean isBehind = blockedOrigins.contains(writer.origin())
+                    || standing.firstOf(writer.origin()).isBefore(writer);
+            if ((isBehind || !tryToLift(writer)) && visibility.isStrict(writer)) {
+                blockedOrigins.add(writer.origin());
+            }
+        }
+        return tried.size() < before;
+    }
+
+    private boolean tryToLift(Tau writer) {
+        trial.setHeld(List.of(writer), false);
+        List<Fault> faults = finders.apply(FaultFinder.Purpose.LIFT).first(trial.refresh());
+        if (faults.isEmpty()) {
+            needless.put(writer, tried.remove(writer));
+            return true;
+        } else if (faults.getFirst().culprit().equals(writer)) {
+            requireNonNull(tried.get(writer)).addFirst(faults.getFirst());
+        }
+        trial.setHeld(List.of(writer), true);
+        trial.refresh();
+        return false;
+    }
+
+    private void store() {
+        // An echo is held with its transaction anyway.
+        for (Tau writer : List.copyOf(tried.keySet())) {
+            if (!writer.equals(writer.txn()) && visibility.isHeld(writer.txn())) {
+                visibility.setHeld(writer, false, trial.parts(writer));
+                tried.remove(writer);
+            }
+        }
+        List<Footprint> ofNeedless = needless.entrySet().stream()
+                .map(each -> footprint(each.getKey(), each.getValue()))
+                .toList();
+        Map<Integer, Tau> firstHeld = strictOrder.firstHeld(tried.keySet());
+        tried.forEach((writer, faults) -> {
+            Footprint footprint = footprint(writer, faults);
+            // Whoever disturbs what made another hold needless must try that one again too.
+            ofNeedless.stream().filter(footprint::writesInto).toList().forEach(footprint::addAll);
+            // Which of its own faults a later one is found to have would depend on when it came.
+            Fault fault = writer.isAfter(firstHeld.getOrDefault(writer.origin(), Tau.NEVER))
+                    ? Fault.overtaker(faults.getFirst().row(), writer)
+                    : faults.getFirst();
+            standing.add(
+                    writer,
+                    fault,
+                    fault.row().key.stream()
+                            .map(visibility.tables().binding::resolve)
+                            .toList(),
+                    footprint);
+        });
+    }
+
+    private Footprint footprint(Tau writer, List<Fault> faults) {
+        Footprint footprint = new Footprint();
+        Consumer<Row> add = row -> footprint.add(trial.take(row), constraints.of(row.rel));
+        Consumer<Row> addWithRelated = add.andThen(row -> related.forEach(row, new HashSet<>(), add));
+        for (Fault fault : faults) {
+            add.accept(fault.row());
+            fault.weighed().forEach(row -> footprint.reads().add(Footprint.slot(row.id)));
+        }
+        for (Part part : trial.parts(writer)) {
+            part.rows().stream().map(rows::get).forEach(addWithRelated);
+            for (Part.Count count : part.counts()) {
+                footprint.reads().add(Footprint.matchesSlot(count.row()));
+                Row gathered = rows.get(count.row());
+                // It counts as written only if the trial has changed it, or all holds of one course would be one.
+                if (gathered.rel.isBindings
+                        || related.spellings(gathered).stream().map(trial::take).anyMatch(TrialRow::hasEverChanged)) {
+                    addWithRelated.accept(gathered);
+                }
+            }
+        }
+        rows.needing(writer).forEach(row -> footprint.writes().add(Footprint.slot(row.id)));
+        return footprint;
+    }
+}

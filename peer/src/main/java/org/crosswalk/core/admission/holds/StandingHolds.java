@@ -1,0 +1,210 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.crosswalk.core.admission.KeyFilter;
+import org.crosswalk.core.admission.LargeScan;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** The holds in the store, each with its reason and its footprint, and by slot those that read or write it. */
+final class StandingHolds {
+    private static final int HOLDS = 0;
+    private static final int READERS = 1;
+    private static final int WRITERS = 2;
+
+    private final Plan plan;
+    private final Batch batch;
+    private final Visibility visibility;
+    private final KeyFilter slots = new KeyFilter();
+    /** By origin under {@code strict_order}: its first held transaction, on which all its later ones depend. */
+    private final Map<Integer, Tau> firstOfOrigin = new HashMap<>();
+
+    private Set<Tau> disturbed = new LinkedHashSet<>();
+    private int count;
+
+    StandingHolds(Plan plan, Batch batch, Visibility visibility) {
+        this.plan = plan;
+        this.batch = batch;
+        this.visibility = visibility;
+    }
+
+    private static Encoder prefix(int kind) {
+        return Space.HOLD.key().octet(kind);
+    }
+
+    private static Encoder key(Tau writer) {
+        return prefix(HOLDS).tau(writer);
+    }
+
+    private static Tau writerOf(byte[] key) {
+        return new Decoder(key, prefix(HOLDS).size()).tau();
+    }
+
+    /** After a start. */
+    void load(Consumer<Tau> visitor, Runnable betweenPages) {
+        LargeScan.forEach(
+                batch,
+                prefix(HOLDS),
+                (key, record) -> {
+                    note(writerOf(key), Footprint.read(new Decoder(record)));
+                    visitor.accept(writerOf(key));
+                },
+                betweenPages);
+    }
+
+    /** The visitor may add and remove holds. */
+    void forEach(Consumer<Tau> visitor, Runnable betweenPages) {
+        LargeScan.forEach(batch, prefix(HOLDS), (key, _) -> visitor.accept(writerOf(key)), betweenPages);
+    }
+
+    int count() {
+        return count;
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    /** The first held transaction of an origin under {@code strict_order}, or the greatest tau. */
+    Tau firstOf(int origin) {
+        return firstOfOrigin.getOrDefault(origin, Tau.NEVER);
+    }
+
+    void add(Tau writer, Fault fault, List<Value> shownKey, Footprint footprint) {
+        Encoder out = new Encoder();
+        footprint.write(out);
+        batch.put(
+                key(writer),
+                out.text(fault.reason())
+                        .text(fault.message())
+                        .number(fault.row().rel.index)
+                        .values(shownKey));
+        forEachEntry(writer, footprint, entry -> batch.put(entry, Batch.NOTHING));
+        note(writer, footprint);
+    }
+
+    private void note(Tau writer, Footprint footprint) {
+        count++;
+        footprint.reads().forEach(slot -> slots.add(slot + READERS));
+        footprint.writes().forEach(slot -> slots.add(slot + WRITERS));
+        if (visibility.isStrict(writer)) {
+            firstOfOrigin.merge(writer.origin(), writer, Tau::min);
+        }
+    }
+
+    private static void forEachEntry(Tau writer, Footprint footprint, Consumer<Encoder> visitor) {
+        footprint
+                .reads()
+                .forEach(slot -> visitor.accept(prefix(READERS).fixed64(slot).tau(writer)));
+        footprint
+                .writes()
+                .forEach(slot -> visitor.accept(prefix(WRITERS).fixed64(slot).tau(writer)));
+    }
+
+    /** Has a hold tried again, if there is one. */
+    void disturb(Tau writer) {
+        if (visibility.isHeld(writer) && batch.get(key(writer)) != null) {
+            disturbed.add(writer);
+        }
+    }
+
+    boolean mayBeRead(long slot) {
+        return count > 0 && slots.mayHave(slot + READERS);
+    }
+
+    void disturbReaders(long slot) {
+        disturb(READERS, slot);
+    }
+
+    void disturbWriters(long slot) {
+        disturb(WRITERS, slot);
+    }
+
+    private void disturb(int kind, long slot) {
+        if (count > 0 && slots.mayHave(slot + kind)) {
+            Encoder prefix = prefix(kind).fixed64(slot);
+            batch.forEach(prefix, (key, _) -> disturbed.add(new Decoder(key, prefix.size()).tau()));
+        }
+    }
+
+    boolean isDisturbed() {
+        return !disturbed.isEmpty();
+    }
+
+    Set<Tau> takeDisturbed() {
+        Set<Tau> taken = disturbed;
+        disturbed = new LinkedHashSet<>();
+        return taken;
+    }
+
+    /** Removes the disturbed holds, and all that they disturb in turn, and returns them. They still hide their events. */
+    List<Tau> removeDisturbed() {
+        List<Tau> removed = new ArrayList<>();
+        while (isDisturbed()) {
+            Set<Long> read = new LinkedHashSet<>();
+            for (Tau writer : takeDisturbed()) {
+                if (batch.get(key(writer)) instanceof byte[] record) {
+                    Footprint footprint = Footprint.read(new Decoder(record));
+                    remove(writer, footprint);
+                    removed.add(writer);
+                    read.addAll(footprint.reads());
+                }
+            }
+            // They may have been held for a fault that another hold has since hidden.
+            read.forEach(this::disturbWriters);
+        }
+        return removed;
+    }
+
+    private void remove(Tau writer, Footprint footprint) {
+        batch.delete(key(writer));
+        forEachEntry(writer, footprint, batch::delete);
+        if (firstOfOrigin.remove(writer.origin(), writer)) {
+            batch.scan(prefix(HOLDS), key(writer), (key, _) -> {
+                if (writerOf(key).origin() == writer.origin()) {
+                    disturbed.add(writerOf(key));
+                }
+                return true;
+            });
+        }
+        if (--count == 0) {
+            slots.clear();
+        }
+    }
+
+    /** Adds the first holds after this one. */
+    void list(Tau after, int limit, SortedMap<Tau, Hold> into) {
+        int[] left = {limit};
+        if (count > 0 && limit > 0) {
+            batch.scan(prefix(HOLDS), key(after.next()), (key, record) -> {
+                Tau writer = writerOf(key);
+                Decoder in = new Decoder(record);
+                Footprint.read(in);
+                into.put(
+                        writer.txn(),
+                        new Hold(
+                                plan.name(writer),
+                                in.text(),
+                                in.text(),
+                                plan.rels.get(in.integer()).table,
+                                in.values(),
+                                writer.sortable()));
+                return --left[0] > 0;
+            });
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.admission.holds.Constraints.Rules;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that may change in the next step, while writers are uncovered and held by way of trial. It tells the standing holds what is touched. */
+final class Trial {
+    private final Plan plan;
+    private final Batch batch;
+    private final Rows rows;
+    private final Visibility visibility;
+    private final Constraints constraints;
+    private final RelatedRows related;
+
+    private final StandingHolds standing;
+
+    private Map<Key, TrialRow> items = new LinkedHashMap<>();
+    private Set<TrialRow> stale = new LinkedHashSet<>();
+    private Map<Tau, List<Part>> partsOf = new HashMap<>();
+    /** The values all of whose rows are stale already. */
+    private final Set<Value> rebound = new HashSet<>();
+
+    Trial(
+            Plan plan,
+            Batch batch,
+            Rows rows,
+            Visibility visibility,
+            Constraints constraints,
+            RelatedRows related,
+            StandingHolds standing) {
+        this.plan = plan;
+        this.batch = batch;
+        this.rows = rows;
+        this.visibility = visibility;
+        this.constraints = constraints;
+        this.related = related;
+
+        this.standing = standing;
+    }
+
+    Collection<TrialRow> rows() {
+        return items.values();
+    }
+
+    @Nullable
+    TrialRow find(Key id) {
+        return items.get(id);
+    }
+
+    /** Takes a row in as it shows now. */
+    TrialRow take(Row row) {
+        TrialRow item = items.get(row.id);
+        if (item == null) {
+            item = new TrialRow(row, visibility.view(row));
+            items.put(row.id, item);
+        }
+        return item;
+    }
+
+    TrialRow lookAgain(Row row) {
+        TrialRow item = take(row);
+        stale.add(item);
+        return item;
+    }
+
+    /** All parts of a writer's transaction. */
+    List<Part> parts(Tau writer) {
+        return partsOf.computeIfAbsent(writer.txn(), txn -> Part.allOf(batch, txn));
+    }
+
+    /** A cleared table would keep the size of the largest trial. */
+    void end() {
+        items = new LinkedHashMap<>();
+        stale = new LinkedHashSet<>();
+        partsOf = new HashMap<>();
+        rebound.clear();
+        standing.takeDisturbed();
+    }
+
+    void uncover(List<PendingWrite> writes) {
+        for (PendingWrite write : writes) {
+            for (Part part : write.parts(batch)) {
+                touch(part, false);
+                standing.disturb(part.txn());
+                standing.disturb(Visibility.echoOf(part.txn()));
+            }
+        }
+        writes.forEach(write -> write.uncover(visibility, batch));
+    }
+
+    void setHeld(Collection<Tau> writers, boolean isHeld) {
+        for (Tau writer : writers) {
+            parts(writer).forEach(part -> touch(part, isHeld));
+            rows.needing(writer).forEach(row -> rows.reach(lookAgain(row).row, writer));
+        }
+        writers.forEach(writer -> visibility.setHeld(writer, isHeld, parts(writer)));
+    }
+
+    /** Before a part is hidden or uncovered. Its archived events come back, since the readers' checkpoint depends on them. */
+    private void touch(Part part, boolean isToBeHidden) {
+        for (Key id : part.rows()) {
+            Row row = rows.get(id);
+            takeWithRelated(row);
+            standing.disturbReaders(Footprint.slot(id));
+            standing.disturbReaders(Footprint.matchesSlot(id));
+            if (rows.reach(row, part.txn()) || row.isUnpacked) {
+                rows.changed(row);
+            }
+        }
+        for (Part.Count count : part.counts()) {
+            Row row = rows.get(count.row());
+            takeWithRelated(row);
+            if (((row.shownBase != row.base || isToBeHidden) && rows.reach(row, part.txn())) || row.isUnpacked) {
+                rows.changed(row);
+            }
+            standing.disturbReaders(Footprint.slot(row.id));
+            if (standing.mayBeRead(Footprint.matchesSlot(row.id))
+                    && visibility.matches().mayTip(count, isToBeHidden)) {
+                standing.disturbReaders(Footprint.matchesSlot(row.id));
+            }
+        }
+    }
+
+    private void takeWithRelated(Row row) {
+        TrialRow item = take(row);
+        if (!item.hasRelated) {
+            stale.add(item);
+            item.hasRelated = true;
+            item.movesOthers |= row.rel.isBindings;
+            related.forEach(row, rebound, other -> {
+                lookAgain(other);
+                item.movesOthers |= !other.id.equals(row.id) && !other.events.isEmpty();
+            });
+        }
+    }
+
+    /** Looks at the stale rows again, and returns them. */
+    List<TrialRow> refresh() {
+        List<TrialRow> looked = List.copyOf(stale);
+        stale = new LinkedHashSet<>();
+        rebound.clear();
+        for (TrialRow item : looked) {
+            item.hasRelated = false;
+            visibility.forget(item.row);
+        }
+        for (TrialRow item : looked) {
+            boolean isChanged = item.see(visibility.view(item.row));
+            item.follower = visibility.hasHolds() ? Followers.first(item.row, visibility, plan.self) : Tau.NONE;
+            index(item.row);
+            if (!standing.isEmpty()) {
+                standing.disturbWriters(Footprint.slot(item.row.id));
+                disturbForGhosts(item.row);
+                if (isChanged) {
+                    disturbForChange(item);
+                }
+            }
+        }
+        return looked;
+    }
+
+    private void disturbForChange(TrialRow item) {
+        Rules rules = constraints.of(item.row.rel);
+        for (Columns columns : rules.all()) {
+            if (columns.differ(item.previous(), item.now())) {
+                disturbReaders(columns, item.previous());
+                disturbReaders(columns, item.now());
+            }
+        }
+        for (Reference reference : rules.parents()) {
+            if (reference.child().differ(item.previous(), item.now())
+                    && reference.child().of(item.now()) instanceof Value[] parent) {
+                standing.disturbWriters(Footprint.slot(reference.parent(), parent));
+            }
+        }
+    }
+
+    /** A parent that has come and gone in one step may be the one to be kept for a child. */
+    private void disturbForGhosts(Row row) {
+        List<Columns> uniques = constraints.of(row.rel).uniques();
+        for (Life life :
+                uniques.isEmpty() ? List.<Life>of() : visibility.state(row).lives(row.rel)) {
+            if (!life.isLive()) {
+                Value[] values = visibility
+                        .tables()
+                        .ghost(row.rel, new Image.Piece(row.key, life))
+                        .values();
+                uniques.forEach(unique -> disturbReaders(unique, values));
+            }
+        }
+    }
+
+    private void disturbReaders(Columns columns, Value @Nullable [] row) {
+        if (columns.of(row) instanceof Value[] values) {
+            standing.disturbReaders(Footprint.slot(columns, values));
+        }
+    }
+
+    /** Readers may see a mixture of values that no mapping ever saw, and that the indexes therefore lack. */
+    private void index(Row row) {
+        boolean mayBeMerged = rows.hasMoves(row.rel)
+                || !rows.isEmpty(plan.byBoundValue)
+                || row.key.stream().anyMatch(Unknown.NAMED::is);
+        Image image = visibility.view(row) == null || !mayBeMerged
+                ? null
+                : visibility.tables().row(row.rel, row.key);
+        if (visibility.state(row) == row.state()
+                && (image == null || image.parts().size() == 1)) {
+            return;
+        }
+        for (Rel.Access access : row.rel.accesses) {
+            if (access.number() >= 0 && access.entryOf(row.key) == null) {
+                Set<List<Value>> entries = new HashSet<>(access.entries(row.key, visibility.state(row)));
+                if (image != null && access.columns().length > 0) {
+                    entries.add(Arrays.stream(access.columns())
+                            .mapToObj(column -> image.winner(column).value())
+                            .toList());
+                }
+                access.entries(row.key, row.state()).forEach(entries::remove);
+                entries.forEach(values -> rows.index(row, access, values));
+            }
+        }
+    }
+}

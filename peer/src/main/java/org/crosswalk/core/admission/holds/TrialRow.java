@@ -1,0 +1,77 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** What readers have seen, and would see, of one item in the course of a trial. A null array is no row. */
+final class TrialRow {
+    final Row row;
+    final Value @Nullable [] before;
+
+    private Value @Nullable [] previous;
+    private Value @Nullable [] now;
+    private List<Value @Nullable []> between = List.of();
+
+    /** The first transaction in it that cannot do without a held one. */
+    Tau follower = Tau.NONE;
+    /** The related rows are in the trial, to be looked at with it. */
+    boolean hasRelated;
+    /** Other items' rows can change with it. */
+    boolean movesOthers;
+    /** It was uncovered without a trial, and may have had a fault before. */
+    boolean isUntested;
+
+    TrialRow(Row row, Value @Nullable [] before) {
+        this.row = row;
+        this.before = before;
+        now = before;
+    }
+
+    Value @Nullable [] now() {
+        return now;
+    }
+
+    /** Before it was last looked at. */
+    Value @Nullable [] previous() {
+        return previous;
+    }
+
+    /** Values that are known to have had no fault. */
+    Value @Nullable [] sound() {
+        return isUntested ? null : before;
+    }
+
+    /** Returns whether that is a change. */
+    boolean see(Value @Nullable [] values) {
+        previous = now;
+        if (Arrays.equals(now, values)) {
+            return false;
+        }
+        if (!Arrays.equals(now, before)) {
+            between = new ArrayList<>(between);
+            between.add(now);
+        }
+        now = values;
+        return true;
+    }
+
+    boolean isChanged() {
+        return !Arrays.equals(before, now);
+    }
+
+    boolean hasEverChanged() {
+        return isChanged() || !between.isEmpty();
+    }
+
+    List<Value @Nullable []> allStates() {
+        List<Value @Nullable []> states = new ArrayList<>(between);
+        states.add(before);
+        states.add(now);
+        return states;
+    }
+}

@@ -1,0 +1,41 @@
+package org.crosswalk.core.admission.waiting;
+
+import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * What a wave waits for: that one peer hears from another. With the same peer twice, it is that peer's seal.
+ *
+ * @param isInRepair the addressee has the change, and what follows from it is part of that peer's repair
+ * @param isOfRow the wave waits only with the insert of a row that it updates
+ */
+record Absence(int from, int to, boolean isInRepair, boolean isOfRow) {
+    static Absence ofSeal(Tau wave) {
+        return new Absence(wave.origin(), wave.origin(), false, false);
+    }
+
+    static Absence of(Notice notice) {
+        return new Absence(notice.from(), notice.to(), notice.isPutOff(), false);
+    }
+
+    /** For a wave that needs the one which has this absence. */
+    Absence inherited(boolean isOfRow) {
+        return new Absence(from, to, isInRepair, isOfRow);
+    }
+
+    String describe(Plan plan) {
+        String addressee = to == plan.self || to == from ? "" : plan.atlas.numbers.name(to) + " to hear from ";
+        return "it waits for " + addressee + plan.atlas.numbers.name(from);
+    }
+
+    Encoder write(Encoder out) {
+        return out.number(from).number(to).flag(isInRepair).flag(isOfRow);
+    }
+
+    static Absence read(Decoder in) {
+        return new Absence(in.integer(), in.integer(), in.flag(), in.flag());
+    }
+}

@@ -1,0 +1,93 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.crosswalk.core.admission.Excuse;
+import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.delivery.Pages;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Says whether a sealed wave lacks something here, and remembers how a wave that is still stuck elsewhere came to show. */
+final class Completeness {
+    private final Plan plan;
+    private final Batch batch;
+    private final Pages pages;
+    private final Constants constants;
+    private final LocalFacts facts;
+    private final StaleRows staleRows;
+
+    Completeness(Plan plan, Batch batch, Pages pages, Constants constants, LocalFacts facts, StaleRows staleRows) {
+        this.plan = plan;
+        this.batch = batch;
+        this.pages = pages;
+        this.constants = constants;
+        this.facts = facts;
+        this.staleRows = staleRows;
+    }
+
+    /**
+     * What the wave waits for, or null. It also notes the stuck inserts that the wave needs. A recovery hides nothing
+     * for a guard that was opened after the wave, since its earlier life may have shown that.
+     */
+    @Nullable
+    Absence absence(OpenWave wave, boolean isRecovering) {
+        if (wave.stamp.origin() == plan.self) {
+            return null;
+        }
+        if (pages.isStuck(wave.stamp) && !(wave.hasShown && wave.writes.isEmpty())) {
+            wave.stuckInserts.clear();
+            MissedChanges missed = new MissedChanges(
+                    plan, constants.reach(), facts, wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER);
+            for (Notice notice : missed.among(Notice.read(pages.notices(wave.stamp)))) {
+                if (notice.insert().isNone()) {
+                    return Absence.of(notice);
+                }
+                wave.stuckInserts.add(notice.insert());
+            }
+        }
+        return wave.hasShown ? null : staleRows.absence(wave);
+    }
+
+    private Set<Excuse> excuses(OpenWave wave) {
+        Set<Excuse> excuses = new LinkedHashSet<>();
+        if (batch.get(key(wave.stamp)) instanceof byte[] earlier) {
+            Decoder in = new Decoder(earlier);
+            excuses.addAll(in.list(() -> Excuse.read(in)));
+        }
+        wave.writes.forEach(write -> excuses.addAll(write.excuses()));
+        return excuses;
+    }
+
+    /** Its excuses count for its late parts too. */
+    void admitted(OpenWave wave) {
+        if (!wave.writes.isEmpty() && pages.isStuck(wave.stamp)) {
+            Encoder out = new Encoder();
+            batch.put(key(wave.stamp), out.list(excuses(wave), excuse -> excuse.write(out)));
+        }
+    }
+
+    /** For a wave that has shown, and has notices again. */
+    void noteShown(Tau stamp) {
+        batch.put(key(stamp), new Encoder().number(0));
+    }
+
+    boolean hasShownWhileStuck(Tau stamp) {
+        return batch.get(key(stamp)) != null;
+    }
+
+    void noLongerStuck(Tau stamp) {
+        if (hasShownWhileStuck(stamp)) {
+            batch.delete(key(stamp));
+        }
+    }
+
+    private static Encoder key(Tau stamp) {
+        return Space.EXCUSE.key().tau(stamp);
+    }
+}
