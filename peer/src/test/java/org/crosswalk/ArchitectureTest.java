@@ -8,15 +8,14 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.stream.Stream;
+import org.crosswalk.value.Tau;
 import org.junit.jupiter.api.Test;
 
 /** The core does no I/O and has no clock, threads or chance of its own, which is why a seed can replay it. */
 class ArchitectureTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("org.crosswalk");
+            .importUrl(Tau.class.getProtectionDomain().getCodeSource().getLocation());
 
     private static final String[] CORE = Stream.of(
                     "value",
@@ -31,7 +30,8 @@ class ArchitectureTest {
                     "admission",
                     "upgrade",
                     "recovery",
-                    "engine")
+                    "engine",
+                    "core")
             .map(name -> "org.crosswalk." + name + "..")
             .toArray(String[]::new);
 
@@ -46,7 +46,8 @@ class ArchitectureTest {
 
     private static final String CLOCK_OR_CHANCE = String.join(
             "|",
-            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getenv)\\(.*",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime|getenv|getProperty)\\(.*",
+            "java\\.lang\\.(Boolean\\.getBoolean|Integer\\.getInteger|Long\\.getLong)\\(.*",
             "java\\.time\\.\\w+\\.now\\(.*",
             "java\\.lang\\.Math\\.random\\(\\)",
             "java\\.util\\.UUID\\.randomUUID\\(\\)",
@@ -90,7 +91,7 @@ class ArchitectureTest {
                 .resideInAnyPackage(CORE)
                 .should()
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
-                        "the target is a clock or a source of chance",
+                        "the target is a clock, a setting or a source of chance",
                         access -> access.getTarget().getFullName().matches(CLOCK_OR_CHANCE)))
                 .check(PRODUCT);
     }

@@ -1,5 +1,7 @@
 package org.crosswalk.core.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,7 @@ final class Explainer {
             for (Cell cell : row == null || rel.keyPlace[c] >= 0
                     ? List.<Cell>of()
                     : row.cells().get(c)) {
-                sources.add(source(cell, live == null ? fateOfGhost(row) : fate(cell, row.winner(c))));
+                sources.add(source(cell, live == null ? fateOfGhost(requireNonNull(row)) : fate(cell, live.winner(c))));
             }
             for (Mark stray : strays) {
                 if (stray.column() == c) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -166,7 +168,9 @@ final class Recovery {
     private void saySupplied(Link link, int depth) {
         List<Tau> rests = depth == WHOLE
                 ? List.of()
-                : Stream.concat(Stream.of(core.plan.self), fellows.stream().filter(toldFellows.get(link)::add))
+                : Stream.concat(
+                                Stream.of(core.plan.self),
+                                fellows.stream().filter(requireNonNull(toldFellows.get(link))::add))
                         .map(peer -> new Tau(0, peer, depth))
                         .toList();
         core.delivery.outboxes.send(link, null, Message.REPAIR | Message.SUPPLIED, Tau.NONE, rests, List.of());

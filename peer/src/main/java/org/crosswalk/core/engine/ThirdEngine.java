@@ -44,8 +44,6 @@ public final class ThirdEngine implements Engine {
     private record Submission(long request, @Nullable String id, List<Edit> edits) {}
 
     private static final int EDITS_PER_TURN = 1_000;
-    private static final int CHANGES_PER_TURN = 3_000;
-    private static final int CHANGES_AT_ONCE = 500;
 
     private final Plan plan;
     private final Identity identity;
@@ -87,7 +85,7 @@ public final class ThirdEngine implements Engine {
 
     @Override
     public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
-        return Optional.ofNullable(core.answerTo(id, edits));
+        return Optional.ofNullable(core.commits.answerTo(id, edits));
     }
 
     @Override
@@ -146,38 +144,15 @@ public final class ThirdEngine implements Engine {
         startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
-        while (!inputs.isEmpty()) {
-            inputs.remove().run();
-            if (core.delivery.isOldCopy() || (core.isRestored && core.delivery.hasMetNeighbour())) {
-                long clock = core.meta.clock;
-                open(true);
-                core.meta.clock = clock;
-                mustSync |= begin(timeMs, wallMs);
-                inputs.clear();
-                connections.forEach(core.delivery::connected);
-            }
-        }
+        mustSync |= readInputs(timeMs, wallMs);
         core.meta.isOffline = isOffline;
-        isBusy = takeMessages();
+
+        isBusy = core.inbound.work();
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
-        core.delivery.settle();
         core.show();
-        List<Ready.Answer> answers = new ArrayList<>();
-        core.budget.renew();
-        for (int edits = 0; mayCommit() && edits < EDITS_PER_TURN && !core.budget.isSpent(); ) {
-            Submission next = submissions.remove();
-            edits += next.edits.size() + 1;
-            answers.add(new Ready.Answer(
-                    next.request,
-                    core.meta.isRecovering
-                            ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
-                            : core.commit(next.id, next.edits)));
-        }
-        if (!answers.isEmpty()) {
-            core.delivery.settle();
-            core.show();
-        }
+        List<Ready.Answer> answers = commitSome();
+
         List<Ready.Frame> frames = new ArrayList<>();
         core.meta.serial = core.replay.serial;
         long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
@@ -185,26 +160,57 @@ public final class ThirdEngine implements Engine {
         core.save();
         List<Step> steps = core.steps.takeFresh();
         isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
-        long wakeAtMs = Math.min(
-                Math.min(core.delivery.wakeAtMs(), Math.min(floorsDueMs, core.jobs.wakeAtMs())),
-                core.meta.isRecovering ? Long.MAX_VALUE : core.gate.wakeAtMs());
         return new Ready(
                 mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
                 steps,
                 answers,
                 frames,
-                nowMs + (isBusy ? 0 : Math.clamp(wakeAtMs - timeMs, 0, 60_000)));
+                nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - timeMs, 0, 60_000)));
     }
 
-    /** Returns whether some are left. */
-    private boolean takeMessages() {
-        core.budget.renew();
-        boolean hasMore = core.recovery.takesMessages();
-        for (int taken = 0; hasMore && taken < CHANGES_PER_TURN && !core.budget.isSpent(); taken += CHANGES_AT_ONCE) {
-            hasMore = core.delivery.take(CHANGES_AT_ONCE);
-            core.applyTaken();
+    /** Returns whether it has found itself to be an old copy, and started over. */
+    private boolean readInputs(long timeMs, long wallMs) {
+        boolean hasStartedOver = false;
+        while (!inputs.isEmpty()) {
+            inputs.remove().run();
+            if (core.delivery.isOldCopy() || (core.isRestored && core.delivery.hasMetNeighbour())) {
+                long clock = core.meta.clock;
+                open(true);
+                core.meta.clock = clock;
+                hasStartedOver |= begin(timeMs, wallMs);
+                inputs.clear();
+                connections.forEach(core.delivery::connected);
+            }
         }
-        return hasMore;
+        return hasStartedOver;
+    }
+
+    /** A large transaction has a turn to itself, so that the answers to those before it do not wait for it. */
+    private List<Ready.Answer> commitSome() {
+        List<Ready.Answer> answers = new ArrayList<>();
+        core.budget.renew();
+        int edits = 0;
+        while (mayCommit() && !core.budget.isSpent()) {
+            edits += submissions.element().edits.size() + 1;
+            if (edits > EDITS_PER_TURN && !answers.isEmpty()) {
+                break;
+            }
+            Submission next = submissions.remove();
+            answers.add(new Ready.Answer(
+                    next.request,
+                    core.meta.isRecovering
+                            ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
+                            : core.commits.commit(next.id, next.edits)));
+        }
+        if (!answers.isEmpty()) {
+            core.show();
+        }
+        return answers;
+    }
+
+    private long wakeAtMs() {
+        long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
+        return core.meta.isRecovering ? wakeAtMs : Math.min(wakeAtMs, core.gate.wakeAtMs());
     }
 
     private boolean begin(long timeMs, long wallMs) {
@@ -234,7 +240,7 @@ public final class ThirdEngine implements Engine {
 
     /** For the serial check, between turns. */
     public void enter(Tau stamp, byte[] logged) {
-        core.enter(stamp, logged);
+        core.commits.enter(stamp, logged);
     }
 
     /** For the serial check: each row's image as mappings read it, hidden kinds too. */
@@ -248,17 +254,13 @@ public final class ThirdEngine implements Engine {
     }
 
     /** For the upgrade's check: the row that an edit with this key would find, or null. */
-    public List<Value> find(Table table, List<Value> key) {
+    public @Nullable List<Value> find(Table table, List<Value> key) {
         return core.editor().get(table, key);
     }
 
     /** For measurements. */
     public long claimsSent() {
         return core.claimsSent;
-    }
-
-    public int lastRound() {
-        return core.lastRound;
     }
 
     @Override

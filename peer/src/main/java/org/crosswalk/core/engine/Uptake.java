@@ -56,7 +56,7 @@ final class Uptake {
         List<Link> closed = core.delivery.links.stream()
                 .filter(link -> link.isClosed && old.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
                 .toList();
-        if (taken.equals(plan.since) || concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed()) {
+        if (taken.equals(plan.since) || (concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed())) {
             return;
         }
         Tau wave = core.clock.forTransaction(core.delivery.wallMs());
@@ -96,9 +96,10 @@ final class Uptake {
     }
 
     private void forEachRow(Rel rel, Consumer<Row> visitor) {
-        List<Row> page;
-        for (Key after = null; !(page = core.rows.page(rel, after, 256)).isEmpty(); after = page.getLast().id) {
+        List<Row> page = core.rows.page(rel, null, 256);
+        while (!page.isEmpty()) {
             page.forEach(visitor);
+            page = core.rows.page(rel, page.getLast().id, 256);
         }
     }
 }

@@ -1,0 +1,142 @@
+package org.crosswalk.core.engine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.delivery.Debt;
+import org.crosswalk.core.delivery.Delivery;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Firing;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the neighbours' messages: stores their changes out of the readers' sight, and sends on what follows from them. */
+final class Inbound implements Delivery.Taker {
+    private record Taken(
+            Link link, Message message, @Nullable Debt debt) {}
+
+    /** Changes that are stored, and whose speakers towards other peers have yet to run. */
+    private record Stored(Firing firing, Cause cause, int changes) {}
+
+    private static final int CHANGES_PER_TURN = 3_000;
+    /** After so many it looks at its budget. */
+    private static final int CHANGES_AT_ONCE = 500;
+
+    private final Core core;
+    private final List<Taken> taken = new ArrayList<>();
+
+    Inbound(Core core) {
+        this.core = core;
+    }
+
+    /** Takes a turn's worth of messages, and returns whether some are left. */
+    boolean work() {
+        core.budget.renew();
+        boolean hasMore = core.recovery.takesMessages();
+        for (int done = 0; hasMore && done < CHANGES_PER_TURN && !core.budget.isSpent(); done += CHANGES_AT_ONCE) {
+            hasMore = core.delivery.take(CHANGES_AT_ONCE);
+            byWave().forEach(this::applyTogether);
+            taken.clear();
+        }
+        return hasMore;
+    }
+
+    @Override
+    public void take(Link link, Message message, @Nullable Debt debt) {
+        core.delivery.outboxes.begin(debt);
+        for (Change change : message.changes()) {
+            change.at(change.landing(core.plan), link.feed, change.edit);
+            core.meta.clock = Math.max(core.meta.clock, change.tau.clock());
+        }
+        if (core.meta.isRecovering) {
+            core.recovery.note(link, message);
+        }
+        taken.add(new Taken(link, message, debt));
+    }
+
+    @Override
+    public void resend(Link link) {
+        core.recovery.willResend(link);
+        link.resentAt = core.replay.nextSerial();
+        core.jobs.resend(link, link.resentAt);
+    }
+
+    /** Gathers the messages of each wave. Only one that has nothing of its wave's own transaction may pass others of its link for that. */
+    private List<List<Taken>> byWave() {
+        List<List<Taken>> groups = new ArrayList<>();
+        Map<Cause, Integer> lastOfWave = new HashMap<>();
+        Map<Link, Integer> lastOfLink = new HashMap<>();
+        for (Taken next : taken) {
+            Cause wave = new Cause(null, next.message.inherited(), next.message.wave());
+            int at = lastOfWave.getOrDefault(wave, -1);
+            if (at < 0 || (at < lastOfLink.getOrDefault(next.link, 0) && !onlyRewrites(next.message))) {
+                at = groups.size();
+                groups.add(new ArrayList<>(1));
+            }
+            groups.get(at).add(next);
+            lastOfWave.put(wave, at);
+            lastOfLink.merge(next.link, at, Math::max);
+        }
+        return groups;
+    }
+
+    private static boolean onlyRewrites(Message message) {
+        return !message.changes().isEmpty()
+                && message.changes().stream()
+                        .noneMatch(change -> change.tau.txn().equals(message.wave()));
+    }
+
+    /** All are stored before any speaker runs, so that an event and its retraction meet. Sent on one by one, they would chase each other round cycles. */
+    private void applyTogether(List<Taken> group) {
+        List<Stored> stored = new ArrayList<>(1);
+        for (Taken each : group) {
+            Message message = each.message;
+            if (!message.changes().isEmpty() && !message.is(Message.CREDIT)) {
+                stored.add(store(
+                        message.changes(), message.rests(), new Cause(each.debt, message.inherited(), message.wave())));
+            }
+        }
+        stored.forEach(this::sendOn);
+        for (Taken each : group) {
+            if (each.message.is(Message.SWEEP)) {
+                core.jobs.sweep(each.link, each.debt, each.message.wave());
+            }
+            core.delivery.outboxes.finish(each.debt);
+        }
+    }
+
+    void apply(List<Change> changes, Collection<Tau> rests, Cause cause) {
+        sendOn(store(changes, rests, cause));
+    }
+
+    /** All that a peer does while it recovers is part of its repair, and needs no turn to show. */
+    private Stored store(List<Change> changes, Collection<Tau> rests, Cause given) {
+        boolean isRecovering = core.meta.isRecovering;
+        Cause cause = !isRecovering
+                ? given
+                : new Cause(
+                        core.delivery.outboxes.root(core.meta.repair),
+                        Message.REPAIR | (given.flags() & Message.PACED),
+                        core.meta.repair);
+        Arrival.Kind kind =
+                isRecovering ? Arrival.Kind.SUPPLY : cause.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE;
+        Arrival arrival = new Arrival(core.gate, core.replay, cause.wave(), kind, Message.via(cause.flags()));
+        Firing firing = core.replay.apply(changes, arrival);
+        arrival.restsOn(rests);
+        core.gate.file(arrival, !isRecovering);
+        if (isRecovering) {
+            arrival.main().uncover(core.visibility, core.batch);
+        }
+        return new Stored(firing, cause, changes.size());
+    }
+
+    private void sendOn(Stored stored) {
+        Cause cause = stored.cause;
+        core.jobs.fire(stored.firing, cause.debt(), cause.flags(), cause.wave(), stored.changes);
+    }
+}
