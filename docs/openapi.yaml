@@ -330,6 +330,15 @@ paths:
           description: It does.
           content: {application/json: {schema: {type: object, properties: {healthy: {const: true}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/clock:
+    get:
+      operationId: clock
+      summary: Tell crosswalk apply how far the peer's stamps have come
+      responses:
+        "200":
+          description: No transaction that the peer has made or heard of is later.
+          content: {application/json: {schema: {type: object, properties: {clock: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
       operationId: backup

@@ -38,6 +38,9 @@ final class ApplyCommand implements Callable<Integer> {
                     "Agree that what has come from a peer or by a mapping that goes, or gives less, is taken back.")
     private boolean dropsRows;
 
+    @Option(names = "--keep-rows", description = "Leave what has come from a peer or by a mapping that goes as it is.")
+    private boolean keepsRows;
+
     @Option(
             names = "--rename-ids",
             description = "Agree that invented ids get other placeholders, which orphans their edits.")
@@ -47,6 +50,8 @@ final class ApplyCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         Applied applied = new Applied(network.folder);
+        requireOptionsAgree();
+        applied.restoreIfLost();
         String replaced = applied.digest();
         Sources sources = applied.proposed();
         Network next = sources.read();
@@ -63,13 +68,15 @@ final class ApplyCommand implements Callable<Integer> {
         if (change.before().equals(next)) {
             out.println("The folder has the definition that is in force.");
         } else {
-            new Preview(change, all, out).print();
+            new Preview(change, keepsRows, all, out).print();
             applied.requireSafe(change);
         }
         if (preview) {
             return 0;
         }
-        if (!dropsRows) {
+        if (keepsRows) {
+            Removals.requireAllCanStay(change);
+        } else if (!dropsRows) {
             Removals.requireNone(change);
         }
         if (!renamesIds) {
@@ -80,7 +87,18 @@ final class ApplyCommand implements Callable<Integer> {
             out.println("Renewed the certificates.");
             Delivery.toAll(issuer, change.before(), out);
         }
-        applied.replace(replaced, sources);
+        applied.replace(replaced, sources, keepsRows);
         return Uptake.await(applied, change.staying(), out) ? 0 : 1;
+    }
+
+    private void requireOptionsAgree() {
+        if (keepsRows && dropsRows) {
+            throw new IllegalArgumentException("give either --keep-rows or --drop-rows");
+        }
+        if (keepsRows && !Applied.hasEditions()) {
+            throw new IllegalArgumentException(
+                    "nothing was changed, since this network's core cannot keep rows without their mapping."
+                            + " To keep them, leave the mapping and its peers in the folder: a peer that is away holds nobody up");
+        }
     }
 }

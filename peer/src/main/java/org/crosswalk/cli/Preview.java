@@ -6,7 +6,7 @@ import org.crosswalk.process.Removals;
 import org.crosswalk.recovery.Change;
 
 /** Says what a change of definition would do. */
-record Preview(Change change, boolean showsAll, PrintWriter out) {
+record Preview(Change change, boolean keepsRows, boolean showsAll, PrintWriter out) {
     private static final int MAX_SHOWN = 10;
 
     void print() {
@@ -19,10 +19,14 @@ record Preview(Change change, boolean showsAll, PrintWriter out) {
         }
         print("Rows may change in", change.reach());
         print("And, if that holds or frees a transaction or brings a parent, in", change.reachByHolds());
-        print(
-                "These lose every row that was entered at them, at all peers",
-                change.peers().removed());
-        print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
+        if (keepsRows) {
+            print("What has come so stays as it is", Removals.departures(change));
+        } else {
+            print(
+                    "These lose every row that was entered at them, at all peers",
+                    change.peers().removed());
+            print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
+        }
         print("These invented ids get other placeholders, which orphans their fills and edits", change.renamedIds());
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }

@@ -26,7 +26,7 @@ final class Uptake {
             while (applied.isAwaited(peer) && System.nanoTime() - deadlineNs < 0) {
                 Thread.sleep(POLL);
             }
-            String digest = applied.digest();
+            String version = applied.version();
             Applied.Receipt receipt = applied.receipt(peer);
             if (receipt == null) {
                 standings.put(
@@ -34,13 +34,13 @@ final class Uptake {
                         peer);
             } else if (!receipt.isOfLiveProcess()) {
                 standings.put("Stopped, and will take it up when started", peer);
-            } else if (receipt.digest().equals(digest) && receipt.problem().isEmpty()) {
+            } else if (receipt.version().equals(version) && receipt.problem().isEmpty()) {
                 standings.put("Running the new definition", peer);
             } else {
                 hasFailed = true;
                 standings.put(
                         "Still running the old definition ("
-                                + (receipt.digest().equals(digest) ? receipt.problem() : "no answer") + ")",
+                                + (receipt.version().equals(version) ? receipt.problem() : "no answer") + ")",
                         peer);
             }
         }

@@ -75,6 +75,11 @@ public interface Engine {
 
     long lastStep();
 
+    /** No transaction that it has made or heard of has a later clock. A core without editions need not say. */
+    default long clock() {
+        return 0;
+    }
+
     /** Some steps after this one, fewer than the limit if they are large, or nothing if the next is no longer kept. */
     Optional<List<Step>> steps(long after, int limit);
 

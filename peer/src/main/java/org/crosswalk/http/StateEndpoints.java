@@ -57,6 +57,17 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                 });
     }
 
+    /** For {@code apply}, which stamps an edition after it. */
+    CompletableFuture<Reply> clock() {
+        return keeper.instance()
+                .read(Engine::clock)
+                .thenApply(clock -> Reply.json(200, out -> {
+                    out.writeStartObject();
+                    out.writeStringField("clock", clock.toString());
+                    out.writeEndObject();
+                }));
+    }
+
     /** It takes no turn of the engine, so it answers at once however busy the peer is. */
     CompletableFuture<Reply> health() {
         UnavailableException problem = keeper.problem();

@@ -1,5 +1,6 @@
 package org.crosswalk.network;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -19,6 +20,35 @@ public record Network(
 
     public Network after(Network earlier, Tau stamp, boolean keepsRows) {
         return new Network(peers, mappings, new Edition(stamp, earlier, keepsRows));
+    }
+
+    /** The stamp of its edition, or none for a first definition. */
+    public Tau since() {
+        return edition == null ? Tau.NONE : edition.stamp();
+    }
+
+    /** All definitions up to this one, oldest first. */
+    public List<Network> editions() {
+        List<Network> all = new ArrayList<>(List.of(this));
+        for (Edition each = edition; each != null; each = each.earlier().edition) {
+            all.add(each.earlier());
+        }
+        return all.reversed();
+    }
+
+    /** Whether only addresses differ, so that the other needs no edition of its own. */
+    public boolean meansTheSameAs(Network other) {
+        return mappings.equals(other.mappings) && meanings().equals(other.meanings());
+    }
+
+    private List<List<Object>> meanings() {
+        return peers.values().stream()
+                .map(peer -> List.of(
+                        peer.name(),
+                        peer.link() == null,
+                        List.copyOf(peer.tables().values()),
+                        peer.trust()))
+                .toList();
     }
 
     public Peer peer(String name) {
@@ -42,18 +72,16 @@ public record Network(
     /** The other peers that share a mapping with this one, in either direction, or once did. */
     public SortedSet<String> neighbours(String name) {
         SortedSet<String> found = new TreeSet<>();
-        for (Mapping mapping : mappings) {
-            if (mapping.source().equals(name)) {
-                found.add(mapping.target());
-            } else if (mapping.target().equals(name)) {
-                found.add(mapping.source());
+        for (Network each : editions()) {
+            for (Mapping mapping : each.mappings) {
+                if (mapping.source().equals(name)) {
+                    found.add(mapping.target());
+                } else if (mapping.target().equals(name)) {
+                    found.add(mapping.source());
+                }
             }
         }
-        if (edition != null) {
-            edition.earlier().neighbours(name).stream()
-                    .filter(peers::containsKey)
-                    .forEach(found::add);
-        }
+        found.retainAll(peers.keySet());
         found.remove(name);
         return found;
     }

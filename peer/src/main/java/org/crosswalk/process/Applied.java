@@ -1,27 +1,21 @@
 package org.crosswalk.process;
 
-import static java.nio.file.attribute.PosixFilePermissions.fromString;
-
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
@@ -37,10 +31,10 @@ public record Applied(Path folder) {
     /**
      * What a peer has last said of the definition that it runs.
      *
-     * @param problem why the peer has not taken up the definition with this digest; empty if it has
+     * @param problem why the peer has not taken up this {@link #version}; empty if it has
      * @param folder the one that it runs from, since several may share their secrets
      */
-    public record Receipt(String process, String digest, String problem, String folder) {
+    public record Receipt(String process, String version, String problem, String folder) {
         public boolean isOfLiveProcess() {
             Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
             return pid != null
@@ -51,45 +45,38 @@ public record Applied(Path folder) {
         }
     }
 
-    private static final String HEADING = "crosswalk definition, format 1, ";
-
     private static final Pattern SCHEMA = Pattern.compile("peers/([^/]+)/schema\\.sql");
 
-    /** Empty if no definition has been applied. */
+    /** That of the files in force. Empty if no definition has been applied. */
     public String digest() throws IOException {
-        if (!Files.exists(file())) {
-            return "";
-        }
-        try (BufferedReader in = Files.newBufferedReader(file())) {
-            String line = in.readLine();
-            if (line == null || !line.startsWith("#" + HEADING)) {
-                throw new IOException(file() + " is damaged, or of another version; it may be deleted");
-            }
-            return line.substring(1 + HEADING.length());
-        }
+        return version().replaceFirst(" .*", "");
+    }
+
+    /** The digest and, after an edition, its clock. Files that were changed and changed back differ in that. */
+    public String version() throws IOException {
+        return new AppliedFile(file()).version();
     }
 
     public Sources sources() throws IOException {
-        return new Sources(new TreeMap<>(Maps.filterKeys(entries(), key -> !EarlierDefinitions.owns(key))));
+        return record().editions().last();
+    }
+
+    /** What is in force, with its editions. */
+    public Network network() throws IOException {
+        return record().editions().network();
     }
 
     EarlierDefinitions past() throws IOException {
-        return new EarlierDefinitions(Maps.filterKeys(entries(), EarlierDefinitions::owns));
+        return record().past();
     }
 
-    private Map<String, String> entries() throws IOException {
-        Properties entries = new Properties();
-        if (Files.exists(file())) {
-            try (BufferedReader in = Files.newBufferedReader(file())) {
-                entries.load(in);
-            }
-        }
-        return Maps.fromProperties(entries);
+    AppliedFile.Contents record() throws IOException {
+        return new AppliedFile(file()).read();
     }
 
     /** The definition that was last applied, or the folder's own if none has been. */
     public Network inForce(Supplier<Network> inFolder) throws IOException {
-        return digest().isEmpty() ? inFolder.get() : sources().read();
+        return digest().isEmpty() ? inFolder.get() : network();
     }
 
     /** Whoever changes what is in force does so under this lock, from the first look at it. */
@@ -97,17 +84,18 @@ public record Applied(Path folder) {
         return PrivateFiles.underLock(folder, change);
     }
 
-    /** Puts files into force in place of those with this digest. If they are the same, peers that have failed to take them up try again. */
-    public void replace(String digest, Sources sources) throws IOException {
+    /**
+     * Puts files into force in place of those with this digest. If they are the same, peers that have failed to take them up try again.
+     *
+     * @param keepsRows whether what has come from the peers and by the mappings that go is to stay
+     */
+    public void replace(String digest, Sources sources, boolean keepsRows) throws IOException {
         exclusively(() -> {
             if (!digest().equals(digest)) {
                 throw new IOException(
                         "nothing was changed, since another command has just changed the definition; try again");
             }
-            if (digest.equals(sources.digest())) {
-                write(entries(), digest);
-            }
-            update(sources);
+            put(sources, hasAnyRun() || lacksSecrets(), keepsRows);
             return true;
         });
     }
@@ -122,7 +110,7 @@ public record Applied(Path folder) {
         Receipt receipt = receipt(peer);
         return receipt != null
                 && receipt.isOfLiveProcess()
-                && (!receipt.digest().equals(digest())
+                && (!receipt.version().equals(version())
                         || (!receipt.problem().isEmpty()
                                 && Files.getLastModifiedTime(receiptFile(peer)).compareTo(time()) < 0));
     }
@@ -138,18 +126,59 @@ public record Applied(Path folder) {
     }
 
     private void update(Sources sources, boolean keepsPast) throws IOException {
-        if (digest().equals(sources.digest())) {
-            return;
+        if (!digest().equals(sources.digest())) {
+            put(sources, keepsPast, false);
         }
+    }
+
+    private void put(Sources sources, boolean keepsPast, boolean keepsRows) throws IOException {
         if (digest().isEmpty()) {
             requireNoneRunsAnother(sources);
         }
         PrivateFiles.syncAll(folder, sources.files().keySet());
-        Map<String, String> entries = new HashMap<>(sources.files());
-        if (keepsPast) {
-            entries.putAll(past().after(sources(), sources).entries());
+        AppliedFile.Contents now = record();
+        boolean isSame = now.editions().last().equals(sources);
+        if (digest().isEmpty() || !(keepsPast || isSame)) {
+            write(AppliedFile.Contents.first(sources));
+        } else {
+            write(new AppliedFile.Contents(
+                    hasEditions() ? follow(now.editions(), sources, keepsRows) : new Editions(sources, List.of()),
+                    isSame ? now.past() : now.past().after(now.editions().last(), sources)));
         }
-        write(entries, sources.digest());
+    }
+
+    /** The editions that lead to these files: those that have come with them from another folder, and a new one if need be. */
+    private Editions follow(Editions own, Sources sources, boolean keepsRows) throws IOException {
+        Editions brought = new AppliedFile(travellingCopy()).read().editions();
+        Editions known = brought.continues(own) ? brought : own;
+        Network before = known.last().read();
+        if (sources.read().meansTheSameAs(before)) {
+            return known.reworded(sources);
+        } else if (new Issuer(folder, before).isBundle()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since %s is a bundle, and these edits have not been applied in the folder that made it."
+                                    + " Apply them there, and then copy mappings/ and peers/ here, with the hidden file peers/.applied")
+                            .formatted(folder));
+        }
+        return known.then(sources, Clocks.latest(folder, before), keepsRows);
+    }
+
+    /** The second core takes a definition as it is, and needs none of those before it. */
+    public static boolean hasEditions() {
+        return CoreKind.chosen() == CoreKind.THIRD;
+    }
+
+    /** Puts a lost record back from its copy, since peers cannot read their data without their editions. */
+    public void restoreIfLost() throws IOException {
+        if (!Files.exists(file()) && Files.exists(travellingCopy()) && Files.isWritable(folder)) {
+            exclusively(() -> {
+                AppliedFile.Contents copy = new AppliedFile(travellingCopy()).read();
+                if (!Files.exists(file()) && hasAnyRun(copy.editions().last().read())) {
+                    write(copy);
+                }
+                return true;
+            });
+        }
     }
 
     /** With no record of what is in force, a change cannot be checked, so none must reach the peers that run. */
@@ -159,7 +188,7 @@ public record Applied(Path folder) {
             if (receipt != null
                     && receipt.isOfLiveProcess()
                     && receipt.folder().equals(folder.toRealPath().toString())
-                    && !receipt.digest().equals(sources.digest())) {
+                    && !receipt.version().startsWith(sources.digest())) {
                 throw new IOException(
                         ("%s has lost its .applied, and %s runs another definition than the folder's, so nothing was changed."
                                         + " Put that file back or take back the edits; or stop all peers, and 'crosswalk up' puts the folder into force unchecked")
@@ -179,7 +208,7 @@ public record Applied(Path folder) {
     }
 
     private List<Credentials> credentials() throws IOException {
-        return entries().keySet().stream()
+        return sources().files().keySet().stream()
                 .map(SCHEMA::matcher)
                 .filter(Matcher::matches)
                 .map(schema -> Credentials.of(folder, schema.group(1)))
@@ -206,7 +235,7 @@ public record Applied(Path folder) {
     void copyTo(Path other) throws IOException {
         Sources sources = digest().isEmpty() ? Sources.of(folder) : sources();
         writeFiles(other, sources.files());
-        new Applied(other).write(digest().isEmpty() ? sources.files() : entries(), sources.digest());
+        new Applied(other).write(digest().isEmpty() ? AppliedFile.Contents.first(sources) : record());
     }
 
     /** Writes files of a definition, each whole or not at all. A link stays, and the file that it leads to is written. */
@@ -214,27 +243,22 @@ public record Applied(Path folder) {
         for (Map.Entry<String, String> file : files.entrySet()) {
             Path path = folder.resolve(file.getKey());
             PrivateFiles.createSharedFolder(Objects.requireNonNull(path.getParent()));
-            writeShared(
+            AppliedFile.writeShared(
                     Files.exists(path) ? path.toRealPath() : path, draft -> Files.writeString(draft, file.getValue()));
         }
     }
 
-    private void write(Map<String, String> entries, String digest) throws IOException {
-        Properties all = new Properties();
-        all.putAll(entries);
-        writeShared(file(), draft -> {
-            try (Writer out = Files.newBufferedWriter(draft)) {
-                all.store(out, HEADING + digest);
-            }
-        });
-    }
-
-    /** A definition is no secret, and root may write what a service's user has to read. */
-    private static void writeShared(Path file, PrivateFiles.Content content) throws IOException {
-        PrivateFiles.write(file, draft -> {
-            content.fill(draft);
-            Files.setPosixFilePermissions(draft, fromString("rw-r--r--"));
-        });
+    /** The record comes first. Its copy would otherwise bring into force what a crash has left half done. */
+    private void write(AppliedFile.Contents contents) throws IOException {
+        new AppliedFile(file()).write(contents);
+        if (!Files.isWritable(folder.resolve("peers"))) {
+            return;
+        }
+        if (contents.editions().steps().isEmpty()) {
+            Files.deleteIfExists(travellingCopy());
+        } else {
+            new AppliedFile(travellingCopy()).write(contents);
+        }
     }
 
     /** The refusals of {@code apply}, for the change from what is in force. */
@@ -243,6 +267,13 @@ public record Applied(Path folder) {
         if (!dangers.isEmpty()) {
             throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
                     + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
+        }
+        if (hasEditions()
+                && !change.before()
+                        .peers()
+                        .keySet()
+                        .equals(change.after().peers().keySet())) {
+            Retirements.requireSafe(network(), change.after());
         }
     }
 
@@ -276,14 +307,14 @@ public record Applied(Path folder) {
     }
 
     /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
-    void report(String peer, String digest, String problem) {
+    void report(String peer, String version, String problem) {
         try {
             PrivateFiles.write(
                     receiptFile(peer),
                     String.join(
                             "\n",
                             nameOf(ProcessHandle.current()),
-                            digest,
+                            version,
                             problem.replaceAll("\\s", " "),
                             folder.toRealPath().toString(),
                             ""));
@@ -316,5 +347,10 @@ public record Applied(Path folder) {
 
     private Path file() {
         return folder.resolve(".applied");
+    }
+
+    /** It goes along when the definition is copied into a bundle. */
+    private Path travellingCopy() {
+        return folder.resolve("peers").resolve(".applied");
     }
 }

@@ -34,6 +34,7 @@ public record Launch(Sources sources, Network network, String warning, boolean i
     public static Launch of(Path folder, Function<Network, Collection<String>> wanted, Precondition precondition)
             throws IOException {
         Applied applied = new Applied(folder);
+        applied.restoreIfLost();
         String digest = applied.digest();
         Launch launch = choose(applied, wanted);
         if (launch.sources().digest().equals(digest) || !Files.isWritable(folder)) {
@@ -70,7 +71,8 @@ public record Launch(Sources sources, Network network, String warning, boolean i
                 return new Launch(inForce, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.
-            if (!change.bearsOnRows() && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
+            boolean isHarmless = Applied.hasEditions() ? change.after().meansTheSameAs(before) : !change.bearsOnRows();
+            if (isHarmless && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
                 return of(edited);
             }
             isAdding = isAdding(applied, change, wanted.apply(change.after()));

@@ -3,7 +3,10 @@ package org.crosswalk.process;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.network.Coverage;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Peer;
 import org.crosswalk.recovery.Change;
@@ -19,20 +22,32 @@ public final class Removals {
 
     /** A clause for each cause. Empty if all that has come stays. */
     public static List<String> of(Change change) {
-        List<String> removals = new ArrayList<>();
-        change.peers().removed().forEach(peer -> removals.add("peer " + peer + " is retired"));
+        return Stream.concat(departures(change).stream(), narrowings(change).stream())
+                .toList();
+    }
+
+    /** The peers and mappings that go. Their rows can be kept. */
+    public static List<String> departures(Change change) {
+        return Stream.concat(
+                        change.peers().removed().stream().map("peer %s is retired"::formatted),
+                        uncovered(change, change.mappings().removed()).map("mapping %s is removed"::formatted))
+                .toList();
+    }
+
+    /** Those of these mappings that have given something which no mapping gives any more. */
+    private static Stream<String> uncovered(Change change, Set<String> names) {
         Map<List<String>, List<Mapping>> successors =
                 change.after().mappings().stream().collect(Collectors.groupingBy(Removals::ends));
-        Change.Difference mappings = change.mappings();
-        for (Mapping old : change.before().mappings()) {
-            boolean isRemoved = mappings.removed().contains(old.name());
-            if ((isRemoved || mappings.changed().contains(old.name()))
-                    && change.staying().containsAll(ends(old))
-                    && !Coverage.isCovered(old, successors.getOrDefault(ends(old), List.of()))) {
-                removals.add("mapping %s %s"
-                        .formatted(old.name(), isRemoved ? "is removed" : "may give fewer rows or columns"));
-            }
-        }
+        return change.before().mappings().stream()
+                .filter(old -> names.contains(old.name()) && change.staying().containsAll(ends(old)))
+                .filter(old -> !Coverage.isCovered(old, successors.getOrDefault(ends(old), List.of())))
+                .map(Mapping::name);
+    }
+
+    private static List<String> narrowings(Change change) {
+        List<String> removals = new ArrayList<>();
+        uncovered(change, change.mappings().changed())
+                .forEach(name -> removals.add("mapping " + name + " may give fewer rows or columns"));
         for (String name : change.trust()) {
             Peer before = change.before().peer(name);
             Peer after = change.after().peer(name);
@@ -49,14 +64,29 @@ public final class Removals {
 
     /** Fails with a message for the user unless all that has come stays. */
     public static void requireNone(Change change) {
-        List<String> removals = of(change);
+        boolean canKeep = Applied.hasEditions() && narrowings(change).isEmpty();
+        refuse(
+                of(change),
+                "To go ahead all the same, run 'crosswalk apply --drop-rows'"
+                        + (canKeep ? ", or --keep-rows to leave them where they are" : ""));
+    }
+
+    /** Fails with a message for the user unless all that has come can be kept. */
+    public static void requireAllCanStay(Change change) {
+        refuse(
+                narrowings(change),
+                "--keep-rows keeps only what has come from a peer or by a mapping that is removed."
+                        + " Make this change in a step of its own, with --drop-rows");
+    }
+
+    private static void refuse(List<String> removals, String advice) {
         if (!removals.isEmpty()) {
             throw new IllegalArgumentException(
-                    ("nothing was changed, since rows or entered values would be taken back: %s%s."
-                                    + " To go ahead all the same, run 'crosswalk apply --drop-rows'")
+                    "nothing was changed, since rows or entered values would be taken back: %s%s. %s"
                             .formatted(
                                     removals.stream().limit(MAX_SHOWN).collect(Collectors.joining(", ")),
-                                    removals.size() > MAX_SHOWN ? ", and more" : ""));
+                                    removals.size() > MAX_SHOWN ? ", and more" : "",
+                                    advice));
         }
     }
 

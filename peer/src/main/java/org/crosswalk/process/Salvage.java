@@ -19,6 +19,7 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.engine.Engine;
+import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
@@ -65,7 +66,7 @@ public final class Salvage {
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
             try (RunningPeer peer = RunningPeer.start(work, alone, name, work.resolve("data"))) {
                 boolean isRecovering = isRecovering(peer);
-                Network running = isRecovering ? withoutOthers(alone, name) : alone;
+                Network running = isRecovering ? withoutOthers(alone, name, peer.read(Engine::clock)) : alone;
                 if (isRecovering) {
                     peer.pause();
                     peer.resume(running);
@@ -88,13 +89,14 @@ public final class Salvage {
     }
 
     /** A recovery waits for every neighbour, so it ends once there is none. */
-    private static Network withoutOthers(Network network, String name) {
-        return new Network(
+    private static Network withoutOthers(Network network, String name, long clock) {
+        Network single = new Network(
                 new TreeMap<>(Map.of(name, network.peer(name))),
                 network.mappings().stream()
                         .filter(mapping -> mapping.source().equals(name)
                                 && mapping.target().equals(name))
                         .toList());
+        return Applied.hasEditions() ? single.after(network, Edition.stampAfter(clock), true) : single;
     }
 
     private static SortedMap<String, Long> export(PeerClient client, Peer peer, Path to) throws IOException {
@@ -146,6 +148,6 @@ public final class Salvage {
         network.peers()
                 .forEach((name, peer) -> peers.put(
                         name, new Peer(name, api, peer.link() == null ? null : nowhere, peer.tables(), peer.trust())));
-        return new Network(peers, network.mappings());
+        return new Network(peers, network.mappings(), network.edition());
     }
 }

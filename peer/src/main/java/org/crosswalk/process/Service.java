@@ -39,12 +39,15 @@ public final class Service implements AutoCloseable {
         Launch launch = Launch.of(folder, _ -> List.of(name));
         this.name = launch.require(name);
         this.data = data;
-        network = launch.network();
         applied = new Applied(folder);
         if (!launch.warning().isEmpty()) {
             LOG.warning(launch.warning());
         }
-        seen = launch.sources().digest();
+        // A folder that cannot be written may have no record.
+        AppliedFile.Contents inForce =
+                applied.digest().isEmpty() ? AppliedFile.Contents.first(launch.sources()) : applied.record();
+        network = inForce.editions().network();
+        seen = inForce.version();
         peer = RunningPeer.start(folder, network, name, data);
         Bundle.noteRunningHere(folder, name);
         applied.report(name, seen, "");
@@ -66,17 +69,17 @@ public final class Service implements AutoCloseable {
         Network next;
         FileTime time;
         try {
-            String digest = applied.digest();
-            if (isClosed || digest.isEmpty()) {
+            String version = applied.version();
+            if (isClosed || version.isEmpty()) {
                 return;
             }
             time = applied.time();
-            if (digest.equals(seen) && (failedFor == null || failedFor.equals(time))) {
+            if (version.equals(seen) && (failedFor == null || failedFor.equals(time))) {
                 return;
             }
-            seen = digest;
+            seen = version;
             failedFor = null;
-            next = applied.sources().read();
+            next = applied.network();
         } catch (IOException | RuntimeException e) {
             if (!e.toString().equals(seen)) {
                 seen = e.toString();

@@ -53,6 +53,7 @@ class OpenApiTest extends WithConsortium {
         assertThat(get("west", "/v1/receipt?transaction=" + held).has("hold")).isTrue();
         get("north", "/v1/status");
         get("north", "/v1/health");
+        get("north", "/v1/clock");
         get("north", "/v1/network");
         send("laptop", "PUT", "/v1/offline", "{'offline': true}");
         send("laptop", "POST", "/v1/transactions", "{'edits': [{'op': 'undo', 'transaction': '" + override + "'}]}");

@@ -34,6 +34,7 @@ public final class Cluster {
     private final byte[] networkKey = new byte[32];
     private final Timing timing;
     private final Observer observer;
+    private final Definitions definitions;
     private long connections;
 
     /** No peer is started yet. */
@@ -48,6 +49,7 @@ public final class Cluster {
         System.arraycopy(key, 0, networkKey, 0, key.length);
         this.timing = timing;
         this.observer = observer;
+        definitions = new Definitions(network, hosts.values());
         add(network);
     }
 
@@ -65,7 +67,8 @@ public final class Cluster {
 
     private void add(Network network) {
         for (String name : network.peers().keySet()) {
-            hosts.computeIfAbsent(name, _ -> new Host(network, name, networkKey, schedule, timing, observer));
+            hosts.computeIfAbsent(
+                    name, _ -> new Host(definitions, network, name, networkKey, schedule, timing, observer));
         }
         for (String one : network.peers().keySet()) {
             for (String other : network.neighbours(one).tailSet(one)) {

@@ -15,6 +15,7 @@ import org.crosswalk.engine.Ready;
 import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Store;
+import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */
@@ -22,6 +23,7 @@ public final class Host {
     /** Virtual time begins on 1 January 2030. */
     private static final long EPOCH_MS = 1_893_456_000_000L;
 
+    private final Definitions definitions;
     private final String name;
     private final byte[] networkKey;
     private final byte[] peerKey = new byte[32];
@@ -40,7 +42,15 @@ public final class Host {
     private long skewMs;
     private long lagMs;
 
-    Host(Network network, String name, byte[] networkKey, Schedule schedule, Timing timing, Observer observer) {
+    Host(
+            Definitions definitions,
+            Network network,
+            String name,
+            byte[] networkKey,
+            Schedule schedule,
+            Timing timing,
+            Observer observer) {
+        this.definitions = definitions;
         this.network = network;
         this.name = name;
         this.networkKey = networkKey;
@@ -167,8 +177,8 @@ public final class Host {
 
     /** Stops the peer and gives it another definition, with no neighbours but some of those that the cluster began with. */
     public void redefine(Network other) {
+        network = definitions.inForce(other);
         stop(true);
-        network = other;
         reader.redefined(other.peer(name));
     }
 
@@ -233,6 +243,11 @@ public final class Host {
 
     long wallMs() {
         return EPOCH_MS + schedule.nowMs() + skewMs;
+    }
+
+    /** What {@code apply} learns if it asks. */
+    long clock() {
+        return isUp() ? Math.max(engine().clock(), Tau.clockAt(wallMs())) : Tau.clockAt(wallMs() - skewMs);
     }
 
     boolean answersCallsOf(Host other) {

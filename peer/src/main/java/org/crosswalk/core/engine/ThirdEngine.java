@@ -324,6 +324,11 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
+    public long clock() {
+        return core.meta.clock;
+    }
+
+    @Override
     public long lastStep() {
         return core.meta.lastStep;
     }

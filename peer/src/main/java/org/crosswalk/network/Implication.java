@@ -1,4 +1,4 @@
-package org.crosswalk.process;
+package org.crosswalk.network;
 
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package org.crosswalk.process;
+package org.crosswalk.network;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping;
 import org.crosswalk.value.Call;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Operator;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Whether other mappings give every row and column that an old one gave. Another fires wherever the old one did if each atom of its
  * body can be laid on one of the old body, so that its conditions follow from the old ones. In doubt the answer is no.
  */
-final class Coverage {
+public final class Coverage {
     /** A body that names one table many times can be laid on another in very many ways. */
     private static final int MAX_TRIES = 10_000;
 
@@ -47,7 +46,7 @@ final class Coverage {
     }
 
     /** The others must have the old one's source and target. */
-    static boolean isCovered(Mapping old, List<Mapping> others) {
+    public static boolean isCovered(Mapping old, List<Mapping> others) {
         Coverage coverage = new Coverage(old);
         others.forEach(other -> coverage.lay(other, 0, Map.of(), List.of()));
         return old.conditions().contains(new Expression.Literal(new Value.Bool(false)))
