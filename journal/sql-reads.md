@@ -15,7 +15,7 @@ little for each row that passes, and must stay off the path from an edit to its 
 | A copy that is built at the first query | Not built. An unread peer would pay nothing, but a first read of two million rows would wait for all of them, and a row that cannot be read for that long has not arrived. |
 | **A copy that follows numbered steps** | Chosen. It may lose its tail at any time, since the engine still has the steps or the rows. |
 
-The copy applies steps when a query waits, when 4,096 rows have gathered, or after 10 seconds. It syncs only at
+The copy applies steps when a query waits, when 16,384 rows have gathered, or within 60 seconds ([why so rarely](a-host-for-300-peers.md)). It syncs only at
 checkpoints, on its own thread. Two cases needed care:
 
 - A rebuild reads pages of rows while they change. The copy therefore replays the steps from the start of the rebuild,

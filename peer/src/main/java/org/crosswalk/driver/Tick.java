@@ -23,7 +23,9 @@ final class Tick {
     private static final double LEAST_RUN_NS = 20e6;
 
     private static final double QUEUED_WHEN_FREE = 0.1;
-    private static final double QUEUED_WHEN_CROWDED = 0.7;
+
+    /** With a third of the cores idle, threads already queue half as long as they run, and a transaction meets some 18 ticks. */
+    private static final double QUEUED_WHEN_CROWDED = 3;
 
     private final Path scheduler;
     private boolean hasRead;

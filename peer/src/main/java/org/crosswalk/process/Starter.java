@@ -44,6 +44,12 @@ public final class Starter {
     /** With more, the optimising compiler takes cores that the other peers need, for longer than a peak lasts. */
     private static final int MOST_PEERS_A_CORE_TO_OPTIMISE = 4;
 
+    /** One peer in so many counts as a hub. The optimising compiler pays there even on a crowded machine. */
+    private static final int PEERS_FOR_A_HUB = 50;
+
+    /** With the usual small heap a hub spends a fifth of its time on collecting. A size that the user gives wins. */
+    private static final List<String> HEAP_OF_A_HUB = List.of("-Xms512m", "-Xmn256m");
+
     /** How it went for one peer. */
     public sealed interface Result {
         record Started() implements Result {}
@@ -95,21 +101,14 @@ public final class Starter {
         requireCredentials(networkFolder, network, folder, peers);
         new Issuer(networkFolder, network).ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
-        List<String> plain = new ArrayList<>(FIRST_COMPILER_EARLY);
-        plain.addAll(shared);
-        // Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest.
-        Map<String, Integer> neighbours = new HashMap<>();
-        peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
-        List<String> optimising = peers.stream()
-                .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
-                .limit(peers.size() > MOST_PEERS_A_CORE_TO_OPTIMISE * CORES ? 0 : CORES)
-                .toList();
+        List<String> busiestFirst = busiestFirst(peers);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
             return Sweep.each(peers, name -> {
                 slots.acquire();
                 try {
-                    return start(new Background(folder, name), optimising.contains(name) ? shared : plain);
+                    return start(
+                            new Background(folder, name), options(shared, busiestFirst.indexOf(name), peers.size()));
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 } finally {
@@ -117,6 +116,26 @@ public final class Starter {
                 }
             });
         }
+    }
+
+    private List<String> busiestFirst(Collection<String> peers) {
+        Map<String, Integer> neighbours = new HashMap<>();
+        peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
+        return peers.stream()
+                .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
+                .toList();
+    }
+
+    /** Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest. */
+    private static List<String> options(List<String> shared, int rank, int peers) {
+        boolean isHub = rank < peers / PEERS_FOR_A_HUB;
+        boolean optimises = isHub || (rank < CORES && peers <= MOST_PEERS_A_CORE_TO_OPTIMISE * CORES);
+        List<String> options = new ArrayList<>(optimises ? List.of() : FIRST_COMPILER_EARLY);
+        options.addAll(shared);
+        if (isHub && shared.stream().noneMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|RAM).*"))) {
+            options.addAll(HEAP_OF_A_HUB);
+        }
+        return options;
     }
 
     private Result start(Background peer, List<String> jvmOptions) throws IOException, InterruptedException {

@@ -45,6 +45,8 @@ final class Tuning implements AutoCloseable {
             .setTargetFileSizeBase(MEMTABLE_BYTES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setMaxBackgroundJobs(2)
+            // A file that is synced all at once stands in front of the commits of every peer on its disk.
+            .setBytesPerSync(512 << 10)
             .setMaxFileOpeningThreads(1)
             // Space reserved ahead for each file would add up to gigabytes on a machine full of peers.
             .setAllowFAllocate(false)

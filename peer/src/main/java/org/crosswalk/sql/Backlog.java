@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -17,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * under its lock.
  */
 final class Backlog {
-    static final int GROUP_ROWS = 4096;
+    /** A round writes each page that it touches twice, however few of its rows have changed. */
+    static final int GROUP_ROWS = 16_384;
 
     /** Past this the steps are dropped, and the follower reads them from the engine instead. */
-    private static final int MAX_ROWS = 4 * GROUP_ROWS;
+    private static final int MAX_ROWS = 2 * GROUP_ROWS;
 
     /**
      * A round of work for the follower.
@@ -43,6 +45,9 @@ final class Backlog {
     /** The latest steps that the copy does not show, whether or not the follower has taken them. */
     private final Deque<Step> unread = new ArrayDeque<>();
 
+    /** Peers that share a disk get their steps at the same moments, and would all write their copies at once. */
+    private final long phase = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2);
+
     private long unreadRows;
     private long published;
     private long readable = Copy.UNFINISHED;
@@ -57,6 +62,11 @@ final class Backlog {
     Backlog(long published, Duration delay) {
         this.published = published;
         this.delayNs = delay.toNanos();
+    }
+
+    private long nextRoundNs() {
+        long nowNs = System.nanoTime();
+        return nowNs + delayNs - Math.floorMod(nowNs + phase, Math.max(1, delayNs));
     }
 
     void publish(List<Step> added) {
@@ -144,7 +154,7 @@ final class Backlog {
         locked(() -> {
             if (!syncPlanned) {
                 syncPlanned = true;
-                syncAtNs = System.nanoTime() + delayNs;
+                syncAtNs = nextRoundNs();
                 workDue.signal();
             }
         });

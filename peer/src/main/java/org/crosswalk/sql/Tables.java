@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's visible tables, for SQL. It is opened and closed with the engine, and any thread may call it. */
 public final class Tables implements AutoCloseable {
-    private static final Duration SYNC_DELAY = Duration.ofSeconds(10);
+    private static final Duration SYNC_DELAY = Duration.ofSeconds(60);
     private static final Duration TIME_LIMIT = Duration.ofSeconds(30);
 
     /** One try at reading, with results of its own. */

@@ -27,13 +27,13 @@ class TickTest {
     @Test
     void comesWithACrowdAndGoesWithIt() throws IOException {
         assertThat(after(5, 900, 20)).as("with cores to itself").isZero();
-        assertThat(after(5, 50, 100)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
+        assertThat(after(5, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
         assertThat(after(20, 50, 1)).as("once the crowd has gone").isZero();
     }
 
     @Test
     void anIdlePeerHasNoneEvenInACrowd() throws IOException {
-        assertThat(after(5, 50, 100)).isPositive();
+        assertThat(after(5, 50, 400)).isPositive();
         nowMs += 60_000;
         assertThat(after(1, 1, 1)).isZero();
     }
