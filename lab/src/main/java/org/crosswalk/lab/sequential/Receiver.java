@@ -106,7 +106,15 @@ public final class Receiver {
             }
         }
         Tau member = any.body().member();
-        int kind = State.kindOfCount(before, saying.size(), member);
+        int kind = State.kindOfCount(
+                before,
+                saying.size(),
+                member,
+                requireNonNull(past.lastEntry())
+                        .getValue()
+                        .getOrDefault(any.item(), State.EMPTY)
+                        .firstDelete
+                        .isBefore(any.tau().txn()));
         if (kind >= 0) {
             Claim body = kind == State.START ? any.body() : Claim.NOTHING.withMember(member);
             heard.add(new Input(any.item(), any.tau(), any.source(), kind, body, null, any.isFromAbroad()));

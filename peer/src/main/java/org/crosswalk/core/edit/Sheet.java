@@ -5,13 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
@@ -23,7 +19,6 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
-import org.crosswalk.core.replay.Row;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
@@ -31,48 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Plain SQL on what a peer shows: runs the edits of one transaction with their actions, and keeps the net result of each row. */
 public final class Sheet {
-    static final class Draft {
-        final Rel rel;
-        /** Null if this transaction inserts it. */
-        @Nullable
-        Image base;
 
-        Value[] values;
-        /** As they are to be logged: a reference to a row that has no id of its own is that row's placeholder. */
-        final Value[] spelled;
-
-        final BitSet typed = new BitSet();
-        final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
-        /** How the children that its delete has acted on had spelled it. */
-        final Set<Value> released = new HashSet<>();
-
-        boolean isDeleted;
-        boolean isDeletedByAction;
-        boolean isFilled;
-
-        Draft(Rel rel, Value[] values) {
-            this.rel = rel;
-            this.values = values;
-            spelled = values.clone();
-        }
-
-        boolean hasTyped(int[] columns) {
-            return Arrays.stream(columns).anyMatch(typed::get);
-        }
-    }
-
-    private record Place(long columns, List<Value> values) {}
-
-    final List<Draft> drafts = new ArrayList<>();
-
+    private final Drafts drafts;
     private final Plan plan;
     private final Constraints constraints;
     private final Tables shown;
     private final Tables all;
-    private final Set<Row> drafted = new HashSet<>();
-    private final Set<Place> searched = new HashSet<>();
-    /** The drafts that have, or have had, these values. */
-    private final Map<Place, Set<Draft>> places = new HashMap<>();
 
     private final Map<Value, Value> fills = new HashMap<>();
     private final List<Runnable> restrictions = new ArrayList<>();
@@ -82,6 +41,7 @@ public final class Sheet {
         this.constraints = constraints;
         this.shown = shown;
         this.all = all;
+        drafts = new Drafts(constraints, shown);
     }
 
     public void run(Edit.OfRow edit) {
@@ -90,34 +50,33 @@ public final class Sheet {
             case Edit.Insert insert -> insert(rel, insert.cells());
             case Edit.Upsert upsert -> upsert(rel, upsert.cells());
             case Edit.Update update -> update(existing(rel, update.key(), find(rel, update.key())), update.cells());
-            case Edit.Delete delete -> {
-                Draft draft = find(rel, delete.key());
-                draft = existing(
-                        rel,
-                        delete.key(),
-                        draft != null
-                                ? draft
-                                : places.getOrDefault(new Place(key(rel).id(), delete.key()), Set.of()).stream()
-                                        .filter(gone -> gone.isDeletedByAction)
-                                        .findFirst()
-                                        .orElse(null));
-                draft.isDeletedByAction = false;
-                change(draft, null);
-            }
+            case Edit.Delete delete -> delete(rel, delete.key());
         }
+    }
+
+    /** A row that a cascade has just deleted may still be deleted by name. */
+    private void delete(Rel rel, List<Value> key) {
+        Draft draft = existing(
+                rel, key, find(rel, key) instanceof Draft found ? found : drafts.deletedByAction(key(rel), key));
+        draft.isDeletedByAction = false;
+        change(draft, null);
+    }
+
+    List<Draft> drafts() {
+        return drafts.all();
     }
 
     /** After the last edit. A typed reference is spelled as its parent is. */
     void finish() {
         restrictions.forEach(Runnable::run);
-        for (Draft child : List.copyOf(drafts)) {
+        for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();
                 if (!child.isDeleted
                         && child.hasTyped(columns)
                         && Arrays.stream(columns).anyMatch(column -> child.rel.mayBeUnknown[column])) {
                     for (Draft parent :
-                            find(reference.parent(), reference.child().of(child.values))) {
+                            drafts.find(reference.parent(), reference.child().of(child.values))) {
                         IntStream.range(0, columns.length)
                                 .forEach(i -> child.spelled[columns[i]] =
                                         parent.spelled[reference.parent().columns()[i]]);
@@ -141,55 +100,8 @@ public final class Sheet {
     Draft find(Rel rel, List<Value> key) {
         Value[] values = new Value[key.size()];
         Arrays.setAll(values, i -> resolve(key.get(i)));
-        List<Draft> found = find(key(rel), values);
+        List<Draft> found = drafts.find(key(rel), values);
         return found.isEmpty() ? null : found.getFirst();
-    }
-
-    private List<Draft> find(Columns by, Value @Nullable [] values) {
-        if (values == null) {
-            return List.of();
-        }
-        Place place = new Place(by.id(), List.of(values));
-        for (Row row : searched.add(place) ? constraints.having(by, values, Integer.MAX_VALUE) : List.<Row>of()) {
-            if (drafted.add(row)) {
-                draft(requireNonNull(shown.row(row.rel, row.key)));
-            }
-        }
-        List<Draft> found = new ArrayList<>(places.getOrDefault(place, Set.of()));
-        found.removeIf(draft -> draft.isDeleted || !Arrays.equals(by.of(draft.values), values));
-        return found;
-    }
-
-    private void draft(Image base) {
-        Draft draft = draft(base.rel(), base.values().clone());
-        draft.base = base;
-        for (int c = 0; c < draft.spelled.length; c++) {
-            int place = base.rel().keyPlace[c];
-            if (!base.winner(c).value().isReal()
-                    && (place < 0
-                            || base.witnesses().stream()
-                                    .noneMatch(witness ->
-                                            witness.part().key().get(place).isReal()))) {
-                draft.spelled[c] = shown.binding.local(base.winner(c).value());
-            }
-        }
-    }
-
-    private Draft draft(Rel rel, Value[] values) {
-        Draft draft = new Draft(rel, values);
-        drafts.add(draft);
-        set(draft, values);
-        return draft;
-    }
-
-    private void set(Draft draft, Value[] values) {
-        draft.values = values;
-        for (Columns columns : constraints.of(draft.rel).all()) {
-            if (columns.of(values) instanceof Value[] some) {
-                places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2))
-                        .add(draft);
-            }
-        }
     }
 
     private Value resolve(Value value) {
@@ -220,7 +132,7 @@ public final class Sheet {
                 && shown.row(rel, key) == null
                 && all.row(rel, key) instanceof Image held
                 && held.own() != null) {
-            draft(held);
+            drafts.open(held);
         }
         if (find(rel, key) instanceof Draft draft) {
             Image unhidden = all.row(rel, key);
@@ -236,11 +148,11 @@ public final class Sheet {
         Value[] values = widen(rel, cells);
         requireFree(rel, values, null);
         pinChildren(rel, values);
-        cells.keySet().forEach(draft(rel, values).typed::set);
+        cells.keySet().forEach(drafts.add(rel, values).typed::set);
         for (Reference reference : constraints.of(rel).parents()) {
             Editor.require(
                     reference.parent().access().isKey()
-                            || find(reference.parent(), reference.child().of(values))
+                            || drafts.find(reference.parent(), reference.child().of(values))
                                             .size()
                                     < 2,
                     "foreign_key",
@@ -266,7 +178,11 @@ public final class Sheet {
                 return;
             }
             values[column] = value;
-            if (isKey && !isReference && value.isReal() && Unknown.canBeBound(draft.spelled[column])) {
+            if (isKey
+                    && !isReference
+                    && value.isReal()
+                    && draft.rel.mayBeUnknown[column]
+                    && Unknown.canBeBound(draft.spelled[column])) {
                 draft.isFilled = true;
                 fills.put(draft.spelled[column], value);
             } else {
@@ -287,8 +203,8 @@ public final class Sheet {
             Value[] wanted = reference.parent().id() == key(rel).id()
                     ? null
                     : reference.parent().of(values);
-            for (Draft parent : find(reference.parent(), wanted)) {
-                find(reference.child(), wanted)
+            for (Draft parent : drafts.find(reference.parent(), wanted)) {
+                drafts.find(reference.child(), wanted)
                         .forEach(child -> child.parents.putIfAbsent(reference.declared(), parent));
             }
         }
@@ -298,9 +214,9 @@ public final class Sheet {
     private void change(Draft parent, Value @Nullable [] values) {
         Value[] old = parent.values;
         parent.isDeleted = values == null;
-        set(parent, values == null ? old : values);
+        drafts.set(parent, values == null ? old : values);
         for (Reference reference : constraints.of(parent.rel).children()) {
-            for (Draft child : find(
+            for (Draft child : drafts.find(
                     reference.child(),
                     reference.parent().differ(old, values) ? reference.parent().of(old) : null)) {
                 if (child.parents.getOrDefault(reference.declared(), parent) == parent && !child.isDeleted) {

@@ -3,9 +3,11 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -243,13 +245,14 @@ public final class Binding {
     public static List<Value> everBoundTo(
             Value value, java.util.function.Function<List<Value>, List<List<Value>>> index) {
         List<Value> found = new ArrayList<>(List.of(value));
+        Set<Value> seen = new HashSet<>(found);
         for (int i = 0; i < found.size(); i++) {
             Value next = found.get(i);
-            if (Unknown.isFirstOfItsCode(next) && !found.contains(Unknown.CODE.like(next, 0))) {
+            if (Unknown.isFirstOfItsCode(next) && seen.add(Unknown.CODE.like(next, 0))) {
                 found.add(Unknown.CODE.like(next, 0));
             }
             for (List<Value> key : Unknown.CODE.is(next) ? List.<List<Value>>of() : index.apply(List.of(next))) {
-                if (!found.contains(key.getFirst())) {
+                if (seen.add(key.getFirst())) {
                     found.add(key.getFirst());
                 }
             }
@@ -260,5 +263,10 @@ public final class Binding {
     /** The own fills of an item, if {@link Directory} has found that they have lost their row. */
     static List<Mark> lostFills(State item) {
         return item.inputs.stream().anyMatch(input -> input.claim().cell(LOST) != null) ? item.marks : List.of();
+    }
+
+    /** Whether a key has shown what it stands for. */
+    public boolean isFound(Value placeholder) {
+        return decided(placeholder, FOUND) != null;
     }
 }

@@ -470,7 +470,7 @@ final class Claimant {
                                     && other.claim().root().origin() == target.peer
                                     && target.peer != speaker.plan.self)
                     ? latest
-                    : Tau.max(latest, other.latest());
+                    : Tau.max(latest, other.latest(row(target.anchor).rel()));
             latest = target.gathers
                             || hasBeenThere(target, other)
                             || row(target.anchor).rel().isParent

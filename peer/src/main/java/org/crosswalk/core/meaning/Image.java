@@ -30,10 +30,12 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
                     : part.key();
         }
 
-        Tau latest() {
+        Tau latest(Rel rel) {
             Tau latest = claim().latest();
-            for (int c = 0; claim().latest().isNone() && c < claim().cells().length; c++) {
-                latest = claim().cell(c) instanceof Cell cell && cell.isInsert() ? Tau.max(latest, cell.age()) : latest;
+            for (int c = 0; claim().latest().isNone() && c < rel.width; c++) {
+                latest = rel.isRead[c] && claim().cell(c) instanceof Cell cell && cell.isInsert()
+                        ? Tau.max(latest, cell.age())
+                        : latest;
             }
             return latest;
         }

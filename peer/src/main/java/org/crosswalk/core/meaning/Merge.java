@@ -126,7 +126,10 @@ final class Merge {
             }
             cells.replaceAll(cell -> cell.age().isAtMost(edit.saw()) ? cell.replaced() : cell);
         }
-        cells.addAll(typed.subList(first, typed.size()));
+        int last = typed.getLast().author().origin();
+        // A row that was moved here has taken the values of others along, with their ranks.
+        typed.subList(first, typed.size())
+                .forEach(cell -> cells.add(cell.author().origin() == last ? cell : cell.replaced()));
     }
 
     /** A computed value never replaces its own operand. */

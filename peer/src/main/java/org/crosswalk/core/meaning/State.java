@@ -42,6 +42,8 @@ public final class State {
     public List<Erasure> erasures = List.of();
     /** The transaction of the last input. */
     public Tau txn = Tau.NONE;
+    /** The first transaction that deleted a row under this key here, even if it has been undone. */
+    public Tau firstDelete = Tau.NEVER;
     /** The deletes and NULLs of that transaction that are to go on from here. */
     List<Erasure> passing = List.of();
     /** The births that it has deleted at their origin. */
@@ -62,12 +64,16 @@ public final class State {
                 : Integer.compare(body.hashCode(), other.hashCode());
     }
 
-    /** What a row hears when the count of a claim changes by one member, or -1. Within one tau, members come in their order. */
-    public static int kindOfCount(long before, long after, Tau member) {
-        long few = member.isNone() ? 1 : MOST_MEMBERS;
-        return after > before
-                ? after > 0 && before < few ? START : -1
-                : after == before || before <= 0 ? -1 : after <= 0 ? END : after < few ? LEAVE : -1;
+    /**
+     * What a row hears when the count of a claim changes by one member, or -1. Within one tau, members come in their order. A row that has
+     * ever been deleted here hears of all, since any may bring it back.
+     */
+    public static int kindOfCount(long before, long after, Tau member, boolean wasDeleted) {
+        long few = member.isNone() ? 1 : wasDeleted ? Long.MAX_VALUE : MOST_MEMBERS;
+        if (after > before) {
+            return after > 0 && before < few ? START : -1;
+        }
+        return after == before || before <= 0 ? -1 : after <= 0 ? END : after < few ? LEAVE : -1;
     }
 
     public State next(Rel latest, Tau tau, long source, int kind, Claim body) {
@@ -80,7 +86,10 @@ public final class State {
             case CHANGE -> next.change(old, source, body);
             case LEAVE -> next.leave(old, body.member());
             case UNDO -> next.undo(body.latest());
-            case ERASE -> next.erase(rel, source == OWN, body);
+            case ERASE -> {
+                next.firstDelete = source == OWN ? Tau.min(firstDelete, next.txn) : firstDelete;
+                next.erase(rel, source == OWN, body);
+            }
             default -> next.edit(rel, body);
         }
         return next;
@@ -92,6 +101,7 @@ public final class State {
         next.marks = marks;
         next.erasures = erasures;
         next.txn = nextTxn;
+        next.firstDelete = firstDelete;
         next.settled = nextTxn.equals(txn) ? settled : lives(rel);
         if (nextTxn.equals(txn)) {
             next.passing = passing;
@@ -155,6 +165,11 @@ public final class State {
     private void start(@Nullable Statement old, long source, Claim body) {
         if (old == null || body.member().isNone()) {
             replace(old, Statement.of(source, body));
+            return;
+        }
+        Tau deleted = erasures.stream().map(Erasure::stamp).reduce(firstDelete, Tau::max);
+        if (old.members().size() >= MOST_MEMBERS
+                && old.members().get(old.members().size() - MOST_MEMBERS).isAfter(deleted)) {
             return;
         }
         Tau date = old.claim().member();
@@ -392,7 +407,8 @@ public final class State {
         out.list(erasures, erasure -> erasure.write(out))
                 .list(passing, erasure -> erasure.write(out))
                 .taus(buried.stream().toArray(Tau[]::new));
-        out.list(settled, life -> life.write(out, txn));
+        out.list(settled, life -> life.write(out, txn))
+                .list(firstDelete.equals(Tau.NEVER) ? List.<Tau>of() : List.of(firstDelete), out::tau);
     }
 
     public static State read(Decoder in) {
@@ -404,6 +420,7 @@ public final class State {
         state.passing = in.list(() -> Erasure.read(in));
         state.buried = new Stamps(in.taus());
         state.settled = in.list(() -> Life.read(in, state.txn));
+        state.firstDelete = in.list(in::tau).stream().findFirst().orElse(Tau.NEVER);
         return state;
     }
 }

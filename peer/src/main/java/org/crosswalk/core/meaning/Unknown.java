@@ -57,7 +57,7 @@ public enum Unknown {
     }
 
     /** It has no name, and so stands for whatever a key shows it to be. */
-    static boolean isNameless(Value value) {
+    public static boolean isNameless(Value value) {
         return SHARED.is(value) || (ID.is(value) && markOf(value) != 0);
     }
 

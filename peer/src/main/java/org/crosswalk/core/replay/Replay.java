@@ -18,6 +18,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
@@ -167,6 +168,11 @@ public final class Replay {
         if (change.kind != Change.COUNT) {
             rows.reach(row, change.tau);
             long filed = filing.serialOf(row, change, 0);
+            if (change.kind == State.ERASE
+                    && Event.source(change.feed, change.source) == State.OWN
+                    && change.count > 0) {
+                hearLaterMembers(row, change.tau.txn(), filed);
+            }
             row.put(
                     new Event(
                             change.tau,
@@ -185,17 +191,50 @@ public final class Replay {
         long filed = filing.serialOf(row, change, id);
         Tally tally = new Tally(batch, id);
         int few = change.body.member().isNone() ? 1 : State.MOST_MEMBERS;
-        Set<Tally.Crossing> was = tally.crossings(change.tau, few);
+        Tau deleted = firstDelete(row);
+        Set<Tally.Crossing> was = tally.crossings(change.tau, few, deleted);
         tally.add(change.tau, change.body.member(), change.count);
-        Set<Tally.Crossing> now = tally.crossings(change.tau, few);
-        cross(row, change, id, was, now, false, filed);
-        cross(row, change, id, now, was, true, filed);
+        Set<Tally.Crossing> now = tally.crossings(change.tau, few, deleted);
+        cross(row, change.feed, change.body, id, was, now, false, filed);
+        cross(row, change.feed, change.body, id, now, was, true, filed);
         return row;
+    }
+
+    private static Tau firstDelete(Row row) {
+        Tau first = row.base.firstDelete;
+        for (Event event : row.events) {
+            first = event.kind == State.ERASE && event.source == State.OWN && event.stands()
+                    ? Tau.min(first, event.tau.txn())
+                    : first;
+        }
+        return first;
+    }
+
+    /** In a recovery, an own delete can come after the members that followed it. */
+    private void hearLaterMembers(Row row, Tau deleted, long filed) {
+        Tau known = firstDelete(row);
+        for (Statement input : row.state().inputs) {
+            if (deleted.isBefore(known) && input.members().size() > 0) {
+                int feed = (int) (input.source() >> 32);
+                long id = Tally.id(row, feed, input.said());
+                Tally tally = new Tally(batch, id);
+                cross(
+                        row,
+                        feed,
+                        input.said(),
+                        id,
+                        tally.crossings(deleted, State.MOST_MEMBERS, deleted),
+                        tally.crossings(deleted, State.MOST_MEMBERS, known),
+                        true,
+                        filed);
+            }
+        }
     }
 
     private void cross(
             Row row,
-            Change change,
+            int feed,
+            Claim claim,
             long id,
             Set<Tally.Crossing> crossings,
             Set<Tally.Crossing> but,
@@ -204,12 +243,12 @@ public final class Replay {
         for (Tally.Crossing at : crossings) {
             if (!but.contains(at)) {
                 rows.reach(row, at.tau());
-                Claim body = (at.kind() == State.START ? change.body : Claim.NOTHING).withMember(at.member());
+                Claim body = (at.kind() == State.START ? claim : Claim.NOTHING).withMember(at.member());
                 row.put(
                         new Event(
                                 at.tau(),
-                                change.body.withMember(at.member()).heldWith(at.tau(), at.kind() != State.START),
-                                Tally.source(change.feed, id),
+                                claim.withMember(at.member()).heldWith(at.tau(), at.kind() != State.START),
+                                Tally.source(feed, id),
                                 at.kind(),
                                 body,
                                 true),

@@ -55,25 +55,25 @@ public final class Tally {
         return root.isEmpty() ? 0 : summary(root, 0).sum;
     }
 
-    /** What the row hears from this tau on, which is all that happens while the count is below {@code few}. */
-    Set<Crossing> crossings(Tau from, int few) {
+    /** What the row hears from this tau on: all that happens while the count is below {@code few}, or after it was first deleted. */
+    Set<Crossing> crossings(Tau from, int few, Tau deleted) {
         Set<Crossing> found = new LinkedHashSet<>(2);
-        crossings(root, from, few, 0, found);
+        crossings(root, from, few, deleted, 0, found);
         return found;
     }
 
-    private void crossings(List<Entry> node, Tau from, int few, long count, Set<Crossing> found) {
+    private void crossings(List<Entry> node, Tau from, int few, Tau deleted, long count, Set<Crossing> found) {
         for (int i = 0; i < node.size(); count += node.get(i++).sum) {
             Entry entry = node.get(i);
-            if ((count >= few && count + entry.least >= few)
-                    || (i + 1 < node.size() && node.get(i + 1).tau.isBefore(from))) {
+            Tau until = i + 1 < node.size() ? node.get(i + 1).tau : Tau.NEVER;
+            if ((count >= few && count + entry.least >= few && until.isAtMost(deleted)) || until.isBefore(from)) {
                 continue;
             }
+            int kind = State.kindOfCount(count, count + entry.sum, entry.member, deleted.isBefore(entry.tau.txn()));
             if (entry.child != 0) {
-                crossings(node(entry.child), from, few, count, found);
-            } else if (entry.tau.isAtLeast(from) && State.kindOfCount(count, count + entry.sum, entry.member) >= 0) {
-                found.add(new Crossing(
-                        entry.tau, entry.member, State.kindOfCount(count, count + entry.sum, entry.member)));
+                crossings(node(entry.child), from, few, deleted, count, found);
+            } else if (entry.tau.isAtLeast(from) && kind >= 0) {
+                found.add(new Crossing(entry.tau, entry.member, kind));
             }
         }
     }

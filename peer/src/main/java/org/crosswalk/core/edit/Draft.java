@@ -1,0 +1,58 @@
+package org.crosswalk.core.edit;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** One row as a transaction has left it so far. */
+final class Draft {
+    final Rel rel;
+    /** Null if this transaction inserts it. */
+    @Nullable
+    Image base;
+
+    Value[] values;
+    /** As they are to be logged: a reference to a row that has no id of its own is that row's placeholder. */
+    final Value[] spelled;
+
+    final BitSet typed = new BitSet();
+    final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
+    /** How the children that its delete has acted on had spelled it. */
+    final Set<Value> released = new HashSet<>();
+
+    boolean isDeleted;
+    boolean isDeletedByAction;
+    boolean isFilled;
+
+    Draft(Rel rel, Value[] values) {
+        this.rel = rel;
+        this.values = values;
+        spelled = values.clone();
+    }
+
+    List<Value> key() {
+        return Sheet.pick(values, rel.key);
+    }
+
+    /** Whether it was there before, and has been given another key. */
+    boolean isMoved() {
+        return base != null && hasTyped(rel.key) && !key().equals(base.at(rel.key));
+    }
+
+    boolean hasTyped(int[] columns) {
+        return Arrays.stream(columns).anyMatch(typed::get);
+    }
+
+    boolean hasTypedAValue() {
+        return typed.stream().anyMatch(column -> rel.keyPlace[column] < 0);
+    }
+}

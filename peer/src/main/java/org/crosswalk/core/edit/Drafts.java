@@ -1,0 +1,103 @@
+package org.crosswalk.core.edit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a transaction has looked at, found by their keys and references. A row that shows gets a draft when it is first found. */
+final class Drafts {
+    private record Place(long columns, List<Value> values) {}
+
+    private final List<Draft> drafts = new ArrayList<>();
+
+    private final Set<Row> drafted = new HashSet<>();
+
+    private final Set<Place> searched = new HashSet<>();
+
+    /** The drafts that have, or have had, these values. */
+    private final Map<Place, Set<Draft>> places = new HashMap<>();
+
+    private final Constraints constraints;
+    private final Tables shown;
+
+    Drafts(Constraints constraints, Tables shown) {
+        this.constraints = constraints;
+        this.shown = shown;
+    }
+
+    /** In the order in which they were first touched. */
+    List<Draft> all() {
+        return List.copyOf(drafts);
+    }
+
+    /** The row with this key that a cascade has deleted, or null. */
+    @Nullable
+    Draft deletedByAction(Columns key, List<Value> values) {
+        return places.getOrDefault(new Place(key.id(), values), Set.of()).stream()
+                .filter(gone -> gone.isDeletedByAction)
+                .findFirst()
+                .orElse(null);
+    }
+
+    List<Draft> find(Columns by, Value @Nullable [] values) {
+        if (values == null) {
+            return List.of();
+        }
+        Place place = new Place(by.id(), List.of(values));
+        for (Row row : searched.add(place) ? constraints.having(by, values, Integer.MAX_VALUE) : List.<Row>of()) {
+            if (drafted.add(row)) {
+                open(requireNonNull(shown.row(row.rel, row.key)));
+            }
+        }
+        List<Draft> found = new ArrayList<>(places.getOrDefault(place, Set.of()));
+        found.removeIf(draft -> draft.isDeleted || !Arrays.equals(by.of(draft.values), values));
+        return found;
+    }
+
+    void open(Image base) {
+        Draft draft = add(base.rel(), base.values().clone());
+        draft.base = base;
+        for (int c = 0; c < draft.spelled.length; c++) {
+            int place = base.rel().keyPlace[c];
+            if (!base.winner(c).value().isReal()
+                    && (place < 0
+                            || base.witnesses().stream()
+                                    .noneMatch(witness ->
+                                            witness.part().key().get(place).isReal()))) {
+                draft.spelled[c] = shown.binding.local(base.winner(c).value());
+            }
+        }
+    }
+
+    Draft add(Rel rel, Value[] values) {
+        Draft draft = new Draft(rel, values);
+        drafts.add(draft);
+        set(draft, values);
+        return draft;
+    }
+
+    void set(Draft draft, Value[] values) {
+        draft.values = values;
+        for (Columns columns : constraints.of(draft.rel).all()) {
+            if (columns.of(values) instanceof Value[] some) {
+                places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2))
+                        .add(draft);
+            }
+        }
+    }
+}

@@ -1,0 +1,321 @@
+package org.crosswalk.core.edit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.meaning.Binding;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Mark;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.program.Taint;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Writes down the net result of a transaction's rows as events. Each says what its author saw. */
+final class OwnEvents {
+    private record Id(Rel table, Value value) {}
+
+    private final Plan plan;
+    private final Rows rows;
+    private final Visibility visibility;
+    private final Constraints constraints;
+    private final Tables shown;
+    private final Tables all;
+    private final Tau stamp;
+    private final List<Change> changes = new ArrayList<>();
+    /** For each edit that gave an event, the key that its author left its row under. */
+    private final List<List<Value>> typedKeys = new ArrayList<>();
+    /** For a new row that has the name of one that shows, the id of that one. */
+    private final Map<Id, Value> joined = new HashMap<>();
+
+    OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Tau stamp) {
+        this.plan = plan;
+        this.rows = rows;
+        this.visibility = visibility;
+        this.constraints = constraints;
+        this.stamp = stamp;
+        shown = visibility.tables();
+        all = new Tables(plan, rows.present());
+    }
+
+    List<Change> changes() {
+        return changes;
+    }
+
+    List<Value> typedKey(Change change) {
+        return typedKeys.get(change.edit);
+    }
+
+    void log(Draft draft) {
+        int before = changes.size();
+        if (draft.base != null && (draft.isDeleted || draft.isMoved())) {
+            delete(draft, draft.base);
+        }
+        if (!draft.isDeleted) {
+            requireValues(draft);
+            fill(draft);
+            if (draft.base == null || draft.isMoved()) {
+                insert(draft);
+            } else if (draft.hasTypedAValue()) {
+                update(draft, draft.base);
+            }
+        }
+        if (changes.size() > before) {
+            typedKeys.add(draft.key());
+        }
+    }
+
+    private static void requireValues(Draft draft) {
+        for (int c = 0; c < draft.rel.width; c++) {
+            Table.Column column = draft.rel.table.columns().get(c);
+            Editor.require(
+                    !column.notNull() || !(draft.values[c] instanceof Value.Null),
+                    "not_null",
+                    () -> draft.rel.table.name() + "." + column.name() + " must not be NULL");
+        }
+    }
+
+    /** An edited row is no longer bound by a key. So the value that a key had shown its placeholder to be is filled in as well. */
+    private void fill(Draft draft) {
+        for (int c : draft.rel.key) {
+            Value spelled = draft.spelled[c];
+            boolean pins = draft.hasTypedAValue()
+                    && Unknown.isNameless(spelled)
+                    && draft.values[c].isReal()
+                    && shown.binding.isFound(spelled);
+            if ((draft.isFilled || pins) && !draft.rel.isReference[c] && Unknown.canBeBound(spelled)) {
+                Value seen = draft.base != null && Unknown.SHARED.is(draft.base.values()[c])
+                        ? draft.base.values()[c]
+                        : spelled;
+                Cell fill = cell(
+                        draft.values[c],
+                        Cell.Verb.CORRECTION,
+                        stamp,
+                        plan.bindings.place(Binding.OFFER),
+                        saw(shown.binding.offers(spelled)));
+                add(
+                        plan.bindings,
+                        Binding.keyOf(seen),
+                        State.EDIT,
+                        new Mark(Binding.BIRTH, Binding.OFFER, fill).asClaim(Binding.WIDTH, Tau.NONE));
+            }
+        }
+    }
+
+    private void update(Draft draft, Image base) {
+        Image.Piece own = base.own();
+        Cell[] cells = new Cell[draft.rel.width];
+        for (int c = 0; c < cells.length; c++) {
+            if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
+                Tau saw = Tau.max(
+                        saw(base.cells().get(c)),
+                        draft.spelled[c] instanceof Value.Null ? base.winner(c).age() : Tau.NONE);
+                cells[c] = cell(
+                        draft.spelled[c],
+                        own != null ? Cell.Verb.UPDATE : Cell.Verb.CORRECTION,
+                        stamp,
+                        draft.rel.place(c),
+                        saw);
+            }
+        }
+        for (Image.Piece part : own != null ? List.of(own) : base.parts()) {
+            if (part.life().isLive()) {
+                add(
+                        draft.rel,
+                        part.key(),
+                        State.EDIT,
+                        new Claim(part.life().birth, null, List.of(), part.life().since, 0, 0, Tau.NONE, cells));
+            }
+        }
+    }
+
+    /** A moved own row keeps its birth. */
+    private void insert(Draft draft) {
+        Rel rel = draft.rel;
+        List<Value> key = Sheet.pick(draft.spelled, rel.key);
+        if (all.row(rel, key) instanceof Image held
+                && held.own() instanceof Image.Piece own
+                && shown.row(rel, key) == null) {
+            erase(rel, own, Tau.NONE);
+        }
+        Image met = rowThatItJoins(draft);
+        Cell[] cells = new Cell[rel.width];
+        for (int c = 0; c < cells.length; c++) {
+            Tau saw = met == null || met.values()[c].equals(draft.values[c])
+                    ? Tau.NONE
+                    : saw(met.cells().get(c));
+            if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
+                cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
+            } else if (rel.keyPlace[c] < 0 && draft.base != null) {
+                cells[c] = takenAlong(draft, draft.base, c, saw);
+            }
+        }
+        Image.Piece moved = draft.base == null ? null : draft.base.own();
+        Tau birth = moved != null ? moved.life().birth : stamp.inRound(typedKeys.size());
+        Cell exists = cell(new Value.Bool(true), Cell.Verb.INSERT, stamp, rel.place(rel.key[0]), Tau.NONE);
+        add(
+                rel,
+                key,
+                State.START,
+                new Claim(birth, exists, List.of(), stamp, 0, moved != null ? Claim.MOVED : 0, Tau.NONE, cells));
+        if (draft.base != null && moved != null) {
+            clearAgain(draft, draft.base, key, birth);
+        }
+    }
+
+    /** The row that shows, and that a new one becomes one with: by its name, or by the names of the rows that its key refers to. */
+    private @Nullable Image rowThatItJoins(Draft draft) {
+        Rel rel = draft.rel;
+        Value[] values = draft.values.clone();
+        for (int c = 0; c < values.length && !joined.isEmpty(); c++) {
+            if (plan.parentWithId(rel, c) instanceof Rel parent) {
+                values[c] = joined.getOrDefault(new Id(parent, values[c]), values[c]);
+            }
+        }
+        if (rel.naming == null) {
+            return Arrays.equals(values, draft.values) ? null : shown.row(rel, Sheet.pick(values, rel.key));
+        }
+        List<Value> name = Sheet.pick(values, rel.naming);
+        Image met = shown.find(rel.byName(), name).stream()
+                .filter(row -> row.at(rel.byName().columns()).equals(name))
+                .findFirst()
+                .orElse(null);
+        if (met != null) {
+            joined.put(new Id(rel, values[rel.key[0]]), met.values()[rel.key[0]]);
+        }
+        return met;
+    }
+
+    /** What a moved row has in a column that was not typed. In an own row it keeps its age. One that keeps its name still meets the values of others. */
+    private @Nullable Cell takenAlong(Draft draft, Image base, int column, Tau saw) {
+        Rel rel = draft.rel;
+        boolean isOwn = base.own() != null;
+        boolean takesOnlyOwn = isOwn && rel.naming != null && !draft.hasTyped(rel.naming) && !rel.isName(column);
+        Cell old = base.cells().get(column).stream()
+                .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
+                .findFirst()
+                .orElse(null);
+        if (old == null || old.kind() == Cell.Kind.DEFAULT) {
+            return null;
+        }
+        Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
+        return cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
+    }
+
+    /** A NULL that was typed before the move goes on hiding what it hid. */
+    private void clearAgain(Draft draft, Image base, List<Value> key, Tau birth) {
+        Cell[] cleared = new Cell[draft.rel.width];
+        for (int c = 0; c < cleared.length; c++) {
+            Cell old = base.winner(c);
+            if (!draft.typed.get(c) && old.kind() == Cell.Kind.NULL && !old.isInsert()) {
+                cleared[c] = cell(
+                        Value.NULL,
+                        Cell.Verb.UPDATE,
+                        old.age(),
+                        draft.rel.place(c),
+                        Tau.max(old.saw(), saw(base.cells().get(c))));
+            }
+        }
+        if (Arrays.stream(cleared).anyMatch(Objects::nonNull)) {
+            add(draft.rel, key, State.EDIT, Claim.patch(birth, 0, cleared));
+        }
+    }
+
+    private Cell cell(Value value, Cell.Verb verb, Tau age, int place, Tau saw) {
+        Cell.Kind kind = value instanceof Value.Null
+                ? Cell.Kind.NULL
+                : Unknown.BLANK.is(value) ? Cell.Kind.PLACEHOLDER : Cell.Kind.ENTERED;
+        return new Cell(
+                value,
+                kind,
+                verb,
+                age,
+                age,
+                Stamps.of(stamp),
+                Stamps.of(stamp),
+                Taint.NONE,
+                Route.of(place),
+                saw,
+                null);
+    }
+
+    /** The age of the latest value that has come into a cell from elsewhere. */
+    private static Tau saw(List<Cell> cells) {
+        Tau latest = Tau.NONE;
+        for (Cell cell : cells) {
+            latest = cell.route().size() > 1 ? Tau.max(latest, cell.age()) : latest;
+        }
+        return latest;
+    }
+
+    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone. */
+    private void delete(Draft draft, Image row) {
+        boolean travels = draft.isDeleted || row.own() == null;
+        Tau latest = row.witnesses().stream()
+                .map(witness -> witness.claim().support().age())
+                .max(Tau::compareTo)
+                .orElseThrow();
+        if (row.own() instanceof Image.Piece own && !row.parts().contains(own)) {
+            erase(draft.rel, own, Tau.NONE);
+        }
+        for (Image.Piece part : row.parts()) {
+            Value id = shown.binding.local(part.key().getFirst());
+            boolean staysNamed = draft.rel.naming != null
+                    && row.own() != null
+                    && !id.isReal()
+                    && !part.equals(row.own())
+                    && !draft.released.contains(id)
+                    && !(travels && hasHiddenChild(draft.rel, part.key()));
+            if (part.life().isLive() && !staysNamed) {
+                erase(draft.rel, part, travels ? Tau.max(latest, part.life().since) : Tau.NONE);
+            }
+        }
+    }
+
+    private boolean hasHiddenChild(Rel rel, List<Value> key) {
+        return constraints.of(rel).children().stream()
+                .filter(reference ->
+                        reference.parent().id() == constraints.of(rel).key().id())
+                .flatMap(reference -> rows.find(reference.child().access(), key, null, Integer.MAX_VALUE).stream())
+                .anyMatch(child ->
+                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden));
+    }
+
+    /** With 0 for what it saw, nothing is deleted elsewhere. */
+    private void erase(Rel rel, Image.Piece part, Tau saw) {
+        add(
+                rel,
+                part.key(),
+                State.ERASE,
+                new Claim(
+                        part.life().birth,
+                        null,
+                        List.of(),
+                        saw,
+                        0,
+                        saw.isNone() ? Claim.STAYS_HERE : 0,
+                        Tau.NONE,
+                        new Cell[0]));
+    }
+
+    private void add(Rel rel, List<Value> key, int kind, Claim body) {
+        changes.add(Change.own(rel, key, stamp, kind, body, typedKeys.size()));
+    }
+}
