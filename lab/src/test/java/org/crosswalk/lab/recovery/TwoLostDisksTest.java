@@ -54,7 +54,9 @@ class TwoLostDisksTest {
             recoverBesideAnOutage();
 
             for (String origin : PEERS) {
-                assertThat(rows(origin, origin)).as("%s in round %d", origin, round).isEqualTo(before.get(origin));
+                assertThat(rows(origin, origin))
+                        .as("%s in round %d", origin, round)
+                        .isEqualTo(before.get(origin));
             }
             assertAllAgree();
         }
@@ -75,7 +77,12 @@ class TwoLostDisksTest {
 
             for (String origin : PEERS) {
                 if (net.host(origin).engine().status().lostWith().isEmpty()) {
-                    assertThat(rows(origin, origin)).as("%s in round %d", origin, round).isEqualTo(before.get(origin));
+                    assertThat(rows(origin, origin))
+                            .as("%s in round %d", origin, round)
+                            .isEqualTo(before.get(origin));
+                } else {
+                    // They would bring back what has just been lost.
+                    backups.clear();
                 }
             }
             assertAllAgree();
@@ -89,7 +96,8 @@ class TwoLostDisksTest {
 
     private void editAndBackUp() {
         edit();
-        PEERS.forEach(peer -> backups.computeIfAbsent(peer, _ -> new ArrayList<>()).add(net.backUp(peer)));
+        PEERS.forEach(
+                peer -> backups.computeIfAbsent(peer, _ -> new ArrayList<>()).add(net.backUp(peer)));
         edit();
         net.cluster.runUntilQuiet();
     }
@@ -102,12 +110,14 @@ class TwoLostDisksTest {
             Value grade = new Value.Int(random.nextInt(10));
             Edit edit = switch (own.isEmpty() ? 0 : random.nextInt(4)) {
                 case 0, 1 ->
-                    new Edit.Insert(exam, Map.of(0, new Value.Int(PEERS.indexOf(peer) * IDS_EACH + ++lastId), 1, grade));
+                    new Edit.Insert(
+                            exam, Map.of(0, new Value.Int(PEERS.indexOf(peer) * IDS_EACH + ++lastId), 1, grade));
                 case 2 -> new Edit.Update(exam, any(own), Map.of(1, grade));
                 default -> new Edit.Delete(exam, any(own));
             };
             Outcome outcome = net.cluster.commit(peer, null, List.of(edit));
-            assertThat(transactions.add(((Outcome.Committed) outcome).transaction())).isTrue();
+            assertThat(transactions.add(((Outcome.Committed) outcome).transaction()))
+                    .isTrue();
         }
         net.cluster.runFor(random.nextInt(1_000));
     }
@@ -134,7 +144,9 @@ class TwoLostDisksTest {
             assertThat(net.host(origin).engine().status())
                     .matches(status -> status.state().equals("ready") && status.held() == 0 && status.onOneDisk() == 0);
             for (String peer : PEERS) {
-                assertThat(rows(peer, origin)).as("%s's rows at %s", origin, peer).isEqualTo(rows(origin, origin));
+                assertThat(rows(peer, origin))
+                        .as("%s's rows at %s", origin, peer)
+                        .isEqualTo(rows(origin, origin));
             }
         }
     }
