@@ -65,7 +65,7 @@ public final class Delivery {
         boolean isLaptop = links.size() == 1 && isLaptopOf(plan, self, links.getFirst().name);
         outboxes = new Outboxes(plan.self, batch, meta, links, pages, deposits, isLaptop, this::nowMs);
         horizon = new Horizon(plan.self, links);
-        rewrites = new Rewrites(batch, pages);
+        rewrites = new Rewrites(plan.self, batch, pages);
         greetings = new Greetings(plan.self, batch, meta, pages, deposits, outboxes, taker);
         reader = new FrameReader(this, greetings, plan, meta);
         writer = new FrameWriter(this, meta, limits, strain);

@@ -43,7 +43,7 @@ public final class Link implements Neighbour {
 
     long life;
 
-    /** Names this life of the neighbour in the events that it brings. */
+    /** Names this life of the neighbour in the debts that are owed to it. */
     public int feed;
 
     long lastSeq;
@@ -177,6 +177,11 @@ public final class Link implements Neighbour {
     @Override
     public int frameBytes() {
         return (out == null ? 0 : out.size()) + (messages == null ? 0 : messages.size());
+    }
+
+    /** Names it in the events that it brings, whichever of its lives has sent them. */
+    public int eventFeed() {
+        return 2 + index;
     }
 
     @Override

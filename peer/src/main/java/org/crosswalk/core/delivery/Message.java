@@ -9,6 +9,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some changes of one wave, for one link.
@@ -17,7 +18,13 @@ import org.crosswalk.value.Tau;
  *     those of the wave's origin
  * @param rests unsettled transactions that brought the rows which were looked up
  */
-public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, List<Change> changes) {
+public record Message(
+        int flags,
+        Tau wave,
+        Tau launched,
+        Collection<Tau> rests,
+        List<Change> changes,
+        @Nullable RepairNote note) {
     public static final int REPAIR = 1;
     /** In a frame: it has been stuck on this link. */
     static final int LATE = 2;
@@ -25,9 +32,9 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
     public static final int CREDIT = 2;
     /** It comes straight from a commit at a peer that its neighbour seals for. */
     static final int FIRST = 4;
-    /** All of the sender's timelines have been sent again. */
-    public static final int SUPPLIED = 8;
-    /** What the sender's earlier lives have said is to be taken back. */
+    /** It has a {@link RepairNote}. */
+    static final int NOTE = 8;
+    /** The sender has recovered, and its {@link RepairNote.Leftovers} are to be taken back. */
     public static final int SWEEP = 16;
 
     /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
@@ -40,6 +47,10 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
             in.number();
             return new Envelope(in.tau(), in.tau(), in.taus());
         }
+    }
+
+    public Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, List<Change> changes) {
+        this(flags, wave, launched, rests, changes, null);
     }
 
     /** How often a peer on its way has changed what it had said before. */
@@ -57,7 +68,7 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
     }
 
     Message lateOn(int link) {
-        return new Message((flags & 255) | (link << 8), wave, launched, rests, changes);
+        return new Message((flags & 255) | (link << 8), wave, launched, rests, changes, note);
     }
 
     /** What the messages that it causes inherit. */
@@ -95,6 +106,9 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
         for (Tau rest : rests) {
             out.tau(rest);
         }
+        if (note != null) {
+            note.write(out);
+        }
         for (Change change : changes) {
             change.write(out, wave);
         }
@@ -116,14 +130,16 @@ public record Message(int flags, Tau wave, Tau launched, Collection<Tau> rests, 
 
     static Message decode(byte[] body) {
         Decoder in = new Decoder(body);
-        Message message = new Message(in.integer(), in.tau(), in.tau(), new ArrayList<>(), new ArrayList<>());
+        int flags = in.integer();
+        Tau wave = in.tau();
+        Tau launched = in.tau();
         in.taus();
-        for (Tau rest : in.taus()) {
-            message.rests.add(rest);
-        }
+        List<Tau> rests = List.of(in.taus());
+        RepairNote note = (flags & NOTE) != 0 ? RepairNote.read(in) : null;
+        List<Change> changes = new ArrayList<>();
         while (in.hasMore()) {
-            message.changes.add(Change.read(in, message.wave));
+            changes.add(Change.read(in, wave));
         }
-        return message;
+        return new Message(flags, wave, launched, rests, changes, note);
     }
 }

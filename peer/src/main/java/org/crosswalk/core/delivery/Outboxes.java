@@ -121,11 +121,26 @@ public final class Outboxes {
 
     public void send(
             Link link, @Nullable Debt cause, int flags, Tau wave, Collection<Tau> rests, List<Change> changes) {
+        send(link, cause, flags, wave, rests, changes, null);
+    }
+
+    public void sendNote(Link link, @Nullable Debt cause, Tau wave, RepairNote note) {
+        send(link, cause, Message.REPAIR | Message.NOTE, wave, List.of(), List.of(), note);
+    }
+
+    private void send(
+            Link link,
+            @Nullable Debt cause,
+            int flags,
+            Tau wave,
+            Collection<Tau> rests,
+            List<Change> changes,
+            @Nullable RepairNote note) {
         if (link.isClosed) {
             return;
         }
         int first = isFirstHop(cause) ? Message.FIRST : 0;
-        byte[] body = new Message(flags | first, wave, launched(link, wave), rests, changes).encode();
+        byte[] body = new Message(flags | first, wave, launched(link, wave), rests, changes, note).encode();
         Entry entry = trees.append(
                 link, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
         mustSync = true;

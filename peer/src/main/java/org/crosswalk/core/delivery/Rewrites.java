@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
@@ -18,12 +19,14 @@ import org.crosswalk.value.Tau;
 public final class Rewrites {
     private static final int MOST_DROPPED = 20_000;
 
+    private final int self;
     private final Batch batch;
     private final Pages pages;
     /** The links for which nothing is kept, which spares a scan. */
     private final BitSet hasNone = new BitSet();
 
-    Rewrites(Batch batch, Pages pages) {
+    Rewrites(int self, Batch batch, Pages pages) {
+        this.self = self;
         this.batch = batch;
         this.pages = pages;
     }
@@ -43,12 +46,16 @@ public final class Rewrites {
         return Space.REWRITE.key().number(link.index);
     }
 
-    /** After the message, if there is one, has been queued. */
-    public void keep(Link link, long serial, Message rewrites) {
-        hasNone.clear(link.index);
-        batch.put(
-                prefix(link).fixed64(serial),
-                new Encoder().number(link.lastSeq).tau(rewrites.wave()).bytes(rewrites.encode()));
+    /** Keeps the rewrites among what this peer has said, after the message for that, if there is one, has been queued. */
+    public void keepAmong(Link link, LongSupplier serials, Message said) {
+        List<Change> rewrites = among(said.changes(), self, said.wave());
+        if (!rewrites.isEmpty()) {
+            hasNone.clear(link.index);
+            Message kept = new Message(said.flags() & ~Message.PACED, said.wave(), Tau.NONE, said.rests(), rewrites);
+            batch.put(
+                    prefix(link).fixed64(serials.getAsLong()),
+                    new Encoder().number(link.lastSeq).tau(kept.wave()).bytes(kept.encode()));
+        }
     }
 
     public void forEach(Link link, Consumer<Message> visitor) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.core.recovery.Layers;
+import org.crosswalk.core.recovery.Recovery;
 import java.util.Collection;
 import java.util.List;
 import org.crosswalk.core.admission.PendingWrite;
@@ -71,7 +73,7 @@ final class Core {
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);
         jobs = new Jobs(this);
-        recovery = new Recovery(this);
+        recovery = new Recovery(new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds), clock, new RepairWorker(this));
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this);

@@ -50,18 +50,16 @@ final class Inbound implements Delivery.Taker {
     public void take(Link link, Message message, @Nullable Debt debt) {
         core.delivery.outboxes.begin(debt);
         for (Change change : message.changes()) {
-            change.at(change.landing(core.plan), link.feed, change.edit);
+            change.at(change.landing(core.plan), link.eventFeed(), change.edit);
             core.meta.clock = Math.max(core.meta.clock, change.tau.clock());
         }
-        if (core.meta.isRecovering) {
-            core.recovery.note(link, message);
-        }
+        core.recovery.take(link, message);
         taken.add(new Taken(link, message, debt));
     }
 
     @Override
     public void resend(Link link) {
-        core.recovery.willResend(link);
+        core.recovery.neighbourStartsOver(link);
         link.resentAt = core.replay.nextSerial();
         core.jobs.resend(link, link.resentAt);
     }

@@ -39,17 +39,19 @@ abstract sealed class Job {
         }
     }
 
-    /** Sends a neighbour that has lost its disk all that it was ever sent. */
+    /** Lists what has come from a neighbour that has lost its disk, anew after a restart, and sends it all that it was ever sent. */
     static final class Resending extends Job {
+        final Sweep inventory;
         final Resend resend;
 
-        Resending(long id, Cause cause, Resend resend) {
+        Resending(Core core, long id, Cause cause, Resend resend) {
             super(id, cause);
+            inventory = new Sweep(core.plan, core.rows, core.delivery.link(resend.peer()));
             this.resend = resend;
         }
     }
 
-    /** Takes back what a neighbour's earlier lives have said. After a restart it begins anew. */
+    /** Takes back what a recovered neighbour no longer says, or all of a retired one. After a restart it begins anew. */
     static final class Sweeping extends Job {
         final Sweep sweep;
 
@@ -122,7 +124,7 @@ abstract sealed class Job {
         Decoder cursor = new Decoder(requireNonNull(core.batch.get(key(CURSOR, id))));
         return switch (in.octet()) {
             case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, in, cursor));
-            case RESENDING -> new Resending(id, cause, Resend.read(core.replay, cursor));
+            case RESENDING -> new Resending(core, id, cause, Resend.read(core.replay, cursor));
             default -> new Sweeping(id, cause, new Sweep(core.plan, core.rows, core.delivery.link(in.integer())));
         };
     }

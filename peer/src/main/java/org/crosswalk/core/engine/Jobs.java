@@ -14,7 +14,7 @@ import org.crosswalk.core.delivery.Horizon;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Outboxes;
-import org.crosswalk.core.delivery.Rewrites;
+import org.crosswalk.core.recovery.Differences;
 import org.crosswalk.core.replay.Bounds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
@@ -48,16 +48,15 @@ final class Jobs {
 
     /** Runs the speakers that so many changes have woken. It does the first slice at once. */
     void fire(Firing firing, @Nullable Debt debt, int flags, Tau wave, int changes) {
+        if (core.recovery.isSilent()) {
+            return;
+        }
         Cause cause = pace(new Cause(debt, flags, wave));
         if (jobOfRecovery(cause) instanceof Job.Rerunning job) {
             job.firing.absorb(firing);
             return;
         }
         outboxes.begin(debt);
-        if (core.recovery.isGathering()) {
-            add(new Job.Rerunning(core.replay.nextSerial(), cause, firing));
-            return;
-        }
         int steps = Math.max(
                 core.budget.isSpent() ? 1 : stepsOfASlice(),
                 STEPS_FOR_A_CHANGE * Math.min(changes, core.limits.rowsPerSlice()));
@@ -81,7 +80,7 @@ final class Jobs {
 
     void resend(Link link, long serial) {
         add(new Job.Resending(
-                serial, new Cause(null, Message.REPAIR, Tau.NONE), new Resend(core.replay, link.peer, serial)));
+                core, serial, new Cause(null, Message.REPAIR, Tau.NONE), new Resend(core.replay, link.peer, serial)));
     }
 
     void sweep(Link link, @Nullable Debt debt, Tau wave) {
@@ -137,16 +136,22 @@ final class Jobs {
                 rerunning.notePace();
                 yield rerunning.firing.isDone();
             }
-            case Job.Resending resending -> resendSome(resending.resend, job.cause);
+            case Job.Resending resending -> resendSome(resending.inventory, resending.resend, job.cause);
             case Job.Sweeping sweeping -> sweepSome(sweeping.sweep, job.cause);
         };
     }
 
     /** A later resend to the same neighbour takes its place. */
-    private boolean resendSome(Resend resend, Cause cause) {
+    private boolean resendSome(Sweep inventory, Resend resend, Cause cause) {
         Link link = core.delivery.link(resend.peer());
         if (resend.serial() < link.resentAt) {
             return true;
+        }
+        if (!inventory.isDone()) {
+            boolean isFirst = !inventory.hasBegun();
+            List<Change> page = inventory.next(core.replay, stepsOfASlice());
+            core.recovery.sendInventory(link, page, isFirst, inventory.isDone());
+            return false;
         }
         resend.run(stepsOfASlice()).changes().values().forEach(changes -> send(link, cause, Set.of(), changes));
         if (resend.isDone()) {
@@ -156,14 +161,18 @@ final class Jobs {
     }
 
     private boolean sweepSome(Sweep sweep, Cause cause) {
-        List<Change> changes = sweep.next(core.replay, stepsOfASlice());
+        Link link = sweep.link();
+        Differences differences = core.recovery.differences();
+        boolean isNeeded = link.isClosed || differences.hasLeftovers(link.peer);
+        List<Change> all = isNeeded ? sweep.next(core.replay, stepsOfASlice()) : List.of();
+        List<Change> changes = link.isClosed ? all : differences.ofLeftovers(link.peer, all);
         if (!changes.isEmpty()) {
             core.apply(changes, Set.of(), cause.wave(), cause.flags(), cause.debt());
         }
-        if (sweep.isDone()) {
+        if (!isNeeded || sweep.isDone()) {
             outboxes.finish(cause.debt());
         }
-        return sweep.isDone();
+        return !isNeeded || sweep.isDone();
     }
 
     private Slice runSlice(Firing firing, Cause cause, int steps) {
@@ -193,7 +202,8 @@ final class Jobs {
         });
     }
 
-    private void send(Link link, Cause cause, Set<Tau> rests, List<Change> changes) {
+    private void send(Link link, Cause cause, Set<Tau> rests, List<Change> said) {
+        List<Change> changes = core.recovery.lackedBy(link, said);
         if (!changes.isEmpty()) {
             outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), rests, changes);
             core.claimsSent += changes.size();
@@ -219,14 +229,9 @@ final class Jobs {
         });
     }
 
-    void keepRewrites(Link link, Slice slice, int flags, Tau wave, List<Change> changes) {
-        List<Change> rewrites = Rewrites.among(changes, core.plan.self, wave);
-        if (!rewrites.isEmpty()) {
-            core.delivery.rewrites.keep(
-                    link,
-                    core.replay.nextSerial(),
-                    new Message(flags & ~Message.PACED, wave, Tau.NONE, slice.rests(link.peer), rewrites));
-        }
+    private void keepRewrites(Link link, Slice slice, int flags, Tau wave, List<Change> changes) {
+        core.delivery.rewrites.keepAmong(
+                link, core.replay::nextSerial, new Message(flags, wave, Tau.NONE, slice.rests(link.peer), changes));
     }
 
     private Cause pace(Cause cause) {
@@ -293,11 +298,7 @@ final class Jobs {
             return null;
         }
         Tau horizon = horizon();
-        boolean isGathering = core.recovery.isGathering();
-        return jobs.stream()
-                .filter(job -> job instanceof Job.Resending || (!isGathering && isDue(job, horizon)))
-                .findFirst()
-                .orElse(null);
+        return jobs.stream().filter(job -> isDue(job, horizon)).findFirst().orElse(null);
     }
 
     /**

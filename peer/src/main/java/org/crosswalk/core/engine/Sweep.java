@@ -11,7 +11,7 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.jspecify.annotations.Nullable;
 
-/** Walks through all rows, and finds what came from a neighbour's earlier lives; or from any of them, if it has been retired. */
+/** Walks through all rows, and finds what has come from one neighbour. */
 final class Sweep {
     private static final int LEAST_PAGE = 17;
 
@@ -31,6 +31,10 @@ final class Sweep {
         return link;
     }
 
+    boolean hasBegun() {
+        return table > 0 || lastDone != null;
+    }
+
     boolean isDone() {
         return table == plan.rels.size();
     }
@@ -40,13 +44,9 @@ final class Sweep {
         int limit = Math.max(LEAST_PAGE, count);
         List<Change> changes = new ArrayList<>();
         List<Row> page = rows.page(plan.rels.get(table), lastDone, limit);
-        page.forEach(row -> replay.retract(row, this::isStale, link.feed, changes));
+        page.forEach(row -> replay.retract(row, feed -> feed == link.eventFeed(), changes));
         lastDone = page.size() < limit ? null : page.getLast().id;
         table += lastDone == null ? 1 : 0;
         return changes;
-    }
-
-    private boolean isStale(int feed) {
-        return feed >= 2 && (feed < link.feed || link.isClosed) && (link.feed - feed) % Link.MOST == 0;
     }
 }

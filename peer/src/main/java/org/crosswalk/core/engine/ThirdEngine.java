@@ -17,6 +17,7 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Limits;
@@ -72,7 +73,7 @@ public final class ThirdEngine implements Engine {
 
     private void open(boolean startsOver) {
         if (startsOver) {
-            Recovery.wipe(store);
+            Wipe.allDerived(store);
         }
         needsLife = startsOver;
         core = new Core(plan, identity, store, limits, nonces.nextLong());
@@ -268,7 +269,7 @@ public final class ThirdEngine implements Engine {
         boolean isIdle = !isBusy
                 && submissions.isEmpty()
                 && inputs.isEmpty()
-                && (core.jobs.isEmpty() || core.recovery.isGathering())
+                && core.jobs.isEmpty()
                 && core.delivery.isIdle()
                 && (core.meta.isRecovering || core.gate.isIdle());
         return new Status(

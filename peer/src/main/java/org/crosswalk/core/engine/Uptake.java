@@ -88,9 +88,8 @@ final class Uptake {
     private List<Change> adopted(List<Link> kept) {
         List<Change> changes = new ArrayList<>();
         for (Link link : core.isRestored ? List.<Link>of() : kept) {
-            plan.rels.forEach(rel -> forEachRow(
-                    rel,
-                    row -> core.replay.retract(row, feed -> (link.feed - feed) % Link.MOST == 0, link.feed, changes)));
+            plan.rels.forEach(rel ->
+                    forEachRow(rel, row -> core.replay.retract(row, feed -> feed == link.eventFeed(), changes)));
         }
         return changes.stream().map(Change::adopted).toList();
     }

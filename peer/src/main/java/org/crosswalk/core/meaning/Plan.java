@@ -554,6 +554,11 @@ public final class Plan {
         return seal.open(address);
     }
 
+    /** Stands for the key that a claim is addressed to, both at its sender, which may have it sealed, and at its receiver. */
+    public Value tagOfAddress(List<Value> address) {
+        return seal.tagOf(address);
+    }
+
     public Head head(int id) {
         return heads(id / HEADS - 1)[id % HEADS];
     }

@@ -76,6 +76,11 @@ public final class Seal {
         return isSealed(homes) ? homes.get(1).equals(tag(key)) : usual(homes).equals(key);
     }
 
+    /** The same for a key and for its sealed forms. */
+    Value tagOf(List<Value> key) {
+        return isSealed(key) ? key.get(1) : tag(usual(key));
+    }
+
     private static List<Value> usual(List<Value> key) {
         for (int i = 0; i < key.size(); i++) {
             if (Unknown.CODE.is(key.get(i))) {

@@ -16,7 +16,7 @@ import org.crosswalk.value.Tau;
  * The requests that were committed twice, because an old copy of this peer took them again before it had its log back. Each keeps its
  * first answer. Both transactions were acknowledged, so a person has to decide about the second.
  */
-public final class RepeatedRequests {
+final class RepeatedRequests {
     private record Repeat(long foundAtMs, String words) {}
 
     /** As long as a client may count on its id. */
@@ -29,7 +29,7 @@ public final class RepeatedRequests {
     /** By the second transaction. */
     private final NavigableMap<Tau, Repeat> repeats = new TreeMap<>();
 
-    public RepeatedRequests(Plan plan, Batch batch) {
+    RepeatedRequests(Plan plan, Batch batch) {
         this.plan = plan;
         this.batch = batch;
         batch.forEach(Space.REPEAT.key(), (key, value) -> {
@@ -39,7 +39,7 @@ public final class RepeatedRequests {
     }
 
     /** Puts back the answer to a request, which begins with its transaction's stamp. The log is read in the order of those. */
-    public void restore(String id, byte[] answer, long wallMs) {
+    void restore(String id, byte[] answer, long wallMs) {
         Encoder key = Space.REQUEST.key().text(id);
         Tau stamp = new Decoder(answer).tau();
         Tau first = batch.get(key) instanceof byte[] known ? new Decoder(known).tau() : Tau.NEVER;
@@ -54,7 +54,7 @@ public final class RepeatedRequests {
         }
     }
 
-    public Status.Rows status(long wallMs) {
+    Status.Rows status(long wallMs) {
         List<String> recent = repeats.values().stream()
                 .filter(repeat -> wallMs < repeat.foundAtMs + LISTED_FOR_MS)
                 .map(Repeat::words)

@@ -2,7 +2,6 @@ package org.crosswalk.core.replay;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -97,6 +96,18 @@ public final class Replay {
             filing.restsOn(said.rests(plan.self));
         }
         return remote;
+    }
+
+    /** Has these rows' speakers say their whole timelines to other peers. */
+    public Firing fromTheStart(List<Row> speakers) {
+        Firing firing = new Firing(this, Side.REMOTE);
+        for (Row row : speakers) {
+            rows.reach(row, Tau.NONE);
+            if (!row.events.isEmpty()) {
+                firing.wake(row.id, row.events.getFirst().tau, 0);
+            }
+        }
+        return firing;
     }
 
     public boolean hasGuessed() {
@@ -265,21 +276,11 @@ public final class Replay {
         rows.forgetViews();
     }
 
-    /** The changes that take back all that came to a row by these feeds. An event whose retraction is still hidden passes to the heir, with that. */
-    public void retract(Row row, IntPredicate isStale, int heir, List<Change> changes) {
+    /** The changes that take back all that came to a row by these feeds. */
+    public void retract(Row row, IntPredicate isStale, List<Change> changes) {
         rows.reach(row, Tau.NONE);
         Set<Long> tallies = new HashSet<>();
         for (Event event : row.events) {
-            if (event.died != 0
-                    && !event.anti
-                    && !event.counted
-                    && isStale.test(event.feed())
-                    && rows.hiding.isPending(event.died)) {
-                Change again = new Change(
-                                0, List.of(), row.key, event.tau, (int) event.source, event.kind, event.body, 1)
-                        .at(row.rel, heir, 0);
-                Collections.addAll(changes, again, again.counted(-1));
-            }
             if (event.died != 0 || !isStale.test(event.feed())) {
                 continue;
             }

@@ -13,6 +13,7 @@ public enum Space {
     LOSS('E'),
     REPEAT('Q'),
     RUN('N'),
+    LEFTOVER('F'),
     DEFINITION('D'),
     ROW('r'),
     ARCHIVE('z'),

@@ -1,4 +1,4 @@
-package org.crosswalk.core.engine;
+package org.crosswalk.core.recovery;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,14 +35,14 @@ final class OpenWaves {
         final Set<Tau> rests = new TreeSet<>();
     }
 
-    private final Core core;
+    private final Layers layers;
     /** What each has brought at its own taus; and at those of others, in the order of arrival. */
     private final SequencedMap<Tau, Wave> own = new TreeMap<>(), rewritten = new LinkedHashMap<>();
     /** By peer. It sums to nothing, unless a speaker breaks an invariant. */
     private final Map<Integer, Map<Change, Integer>> unsent = new TreeMap<>();
 
-    OpenWaves(Core core) {
-        this.core = core;
+    OpenWaves(Layers layers) {
+        this.layers = layers;
     }
 
     /** Until a neighbour has supplied all, it keeps the rewrites itself. */
@@ -75,7 +75,9 @@ final class OpenWaves {
     }
 
     private boolean isOpen(Tau wave) {
-        return core.gate.isOpen(wave) || !core.delivery.pages.isSealed(wave) || core.delivery.pages.isStuck(wave);
+        return layers.gate().isOpen(wave)
+                || !layers.delivery().pages.isSealed(wave)
+                || layers.delivery().pages.isStuck(wave);
     }
 
     /** There must be no jobs. */
@@ -84,15 +86,17 @@ final class OpenWaves {
         runAgain(rewritten);
         unsent.forEach((peer, counts) -> {
             if (!counts.isEmpty()) {
-                core.delivery.outboxes.send(
-                        core.delivery.link(peer),
-                        core.delivery.outboxes.root(core.meta.repair),
-                        Message.REPAIR,
-                        core.meta.repair,
-                        Set.of(),
-                        counts.entrySet().stream()
-                                .map(each -> each.getKey().counted(each.getValue()))
-                                .toList());
+                layers.delivery()
+                        .outboxes
+                        .send(
+                                layers.delivery().link(peer),
+                                layers.delivery().outboxes.root(layers.meta().repair),
+                                Message.REPAIR,
+                                layers.meta().repair,
+                                Set.of(),
+                                counts.entrySet().stream()
+                                        .map(each -> each.getKey().counted(each.getValue()))
+                                        .toList());
             }
         });
         unsent.clear();
@@ -120,18 +124,18 @@ final class OpenWaves {
 
     /** Without a wave, the changes are filed as all others were. So are those of this peer's transactions, which show at once. */
     private void run(Tau wave, int via, List<Change> changes, Set<Tau> rests) {
-        boolean waits = wave.isSome() && (wave.origin() != core.plan.self || wave.equals(core.meta.repair));
+        boolean waits = wave.isSome() && (wave.origin() != layers.plan().self || wave.equals(layers.meta().repair));
         Arrival arrival = new Arrival(
-                core.gate,
-                core.replay,
-                waits ? wave : core.meta.repair,
+                layers.gate(),
+                layers.replay(),
+                waits ? wave : layers.meta().repair,
                 !waits ? Arrival.Kind.SUPPLY : wave.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE,
                 via);
-        Firing firing = core.replay.apply(changes, arrival);
+        Firing firing = layers.replay().apply(changes, arrival);
         arrival.restsOn(rests);
-        core.gate.file(arrival, waits);
+        layers.gate().file(arrival, waits);
         if (!waits) {
-            arrival.main().uncover(core.visibility, core.batch);
+            arrival.main().uncover(layers.visibility(), layers.batch());
         }
         // Nothing is sent meanwhile, so what a recursion puts off need not wait for a lull.
         for (Firing next = firing; next != null; ) {
@@ -142,7 +146,12 @@ final class OpenWaves {
     private Slice speak(Firing firing, Tau wave) {
         Slice slice = firing.run(Integer.MAX_VALUE, Bounds.NONE);
         slice.changes().forEach((peer, output) -> {
-            core.jobs.keepRewrites(core.delivery.link(peer), slice, 0, wave, output);
+            layers.delivery()
+                    .rewrites
+                    .keepAmong(
+                            layers.delivery().link(peer),
+                            layers.replay()::nextSerial,
+                            new Message(0, wave, Tau.NONE, slice.rests(peer), output));
             Map<Change, Integer> counts = unsent.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
             output.forEach(change ->
                     counts.merge(change, change.count, (some, more) -> some + more == 0 ? null : some + more));

@@ -1,0 +1,30 @@
+package org.crosswalk.core.engine;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.recovery.Recovery;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Firing;
+
+/** Does for a recovery what only the engine can. */
+record RepairWorker(Core core) implements Recovery.Worker {
+    @Override
+    public void replay(List<Change> changes) {
+        changes.stream()
+                .flatMap(change -> Arrays.stream(change.key))
+                .forEach(value -> core.idBlocks.noteEntered(value, core.batch));
+        core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
+    }
+
+    @Override
+    public void speak(Firing firing) {
+        core.jobs.fire(firing, core.delivery.outboxes.root(core.meta.repair), Message.REPAIR, core.meta.repair, 0);
+    }
+
+    @Override
+    public boolean hasJobs() {
+        return !core.jobs.isEmpty();
+    }
+}

@@ -1,0 +1,61 @@
+package org.crosswalk.core.recovery;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Tau;
+
+/** Reads the log that a peer has got back, a page at a time. An entry counts even if its predecessor is lost: it was acknowledged. */
+final class LogReader {
+    private static final int PAGE_BYTES = 50_000;
+
+    private final Plan plan;
+    private final Batch batch;
+    private final Meta meta;
+    private int pageBytes;
+    private boolean isDone;
+
+    LogReader(Plan plan, Batch batch, Meta meta) {
+        this.plan = plan;
+        this.batch = batch;
+        this.meta = meta;
+    }
+
+    boolean isDone() {
+        return isDone;
+    }
+
+    /** The changes of the next entries. It counts those as logged, and tells of each request and its answer. */
+    List<Change> next(BiConsumer<String, byte[]> requests) {
+        Map<Tau, byte[]> page = new LinkedHashMap<>();
+        pageBytes = 0;
+        batch.scan(Space.LOG.key(), Space.LOG.key().tau(meta.lastLogged.next()), (key, entry) -> {
+            page.put(Decoder.ofKey(key).tau(), entry);
+            pageBytes += entry.length;
+            return pageBytes < PAGE_BYTES;
+        });
+        isDone = pageBytes < PAGE_BYTES;
+        List<Change> changes = new ArrayList<>();
+        page.forEach((stamp, entry) -> {
+            meta.lastLogged = stamp;
+            meta.logged++;
+            Decoder in = new Decoder(entry);
+            in.tau();
+            for (Change change : in.list(() -> Change.read(in, stamp))) {
+                changes.add(change.at(plan.rels.get(change.head), change.feed, change.edit));
+            }
+            if (in.hasMore()) {
+                requests.accept(in.text(), in.bytes());
+            }
+        });
+        return changes;
+    }
+}

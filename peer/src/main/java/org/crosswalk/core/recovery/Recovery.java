@@ -1,0 +1,283 @@
+package org.crosswalk.core.recovery;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.delivery.Debt;
+import org.crosswalk.core.delivery.Delivery;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.delivery.RepairNote;
+import org.crosswalk.core.lineage.StampClock;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a peer through its recovery, a slice a turn, and answers for it when a neighbour recovers. */
+public final class Recovery {
+    /** What it needs of the engine. */
+    public interface Worker {
+        /** Stores own changes as part of the repair, and notes that the ids in their keys are taken. */
+        void replay(List<Change> changes);
+
+        /** Runs speakers as part of the repair. */
+        void speak(Firing firing);
+
+        boolean hasJobs();
+    }
+
+    /** Each follows the one before. */
+    private enum Phase {
+        /** The neighbours give its log back. */
+        COLLECTING,
+        REPLAYING,
+        /** It stores what its healthy neighbours send again. Half of a timeline would rewrite theirs, so no speaker runs. */
+        GATHERING,
+        /** Each row's speaker says its timeline once. It takes no messages meanwhile. */
+        SPEAKING,
+        /** It runs as usual, until the neighbours that recover with it have supplied all. */
+        EXCHANGING,
+        READY
+    }
+
+    private static final int SPEAKERS_AT_ONCE = 256;
+
+    private final Layers layers;
+    private final Meta meta;
+    private final Delivery delivery;
+    private final StampClock clock;
+    private final Worker worker;
+    private final RepeatedRequests requests;
+    private final LogReader log;
+    private final Supplies supplies;
+    private final Differences differences;
+    private final OpenWaves openWaves;
+    /** The neighbours whose inventories are complete. */
+    private final Set<Link> listed = new HashSet<>();
+
+    private Phase phase;
+    private int speakingTable;
+    private @Nullable Key lastSpeaker;
+
+    public Recovery(Layers layers, StampClock clock, Worker worker) {
+        this.layers = layers;
+        this.clock = clock;
+        this.worker = worker;
+        meta = layers.meta();
+        delivery = layers.delivery();
+        requests = new RepeatedRequests(layers.plan(), layers.batch());
+        log = new LogReader(layers.plan(), layers.batch(), meta);
+        supplies = new Supplies(layers.plan().self, delivery.links);
+        differences = new Differences(layers.plan(), layers.batch());
+        openWaves = new OpenWaves(layers);
+        phase = meta.isRecovering ? Phase.COLLECTING : Phase.READY;
+    }
+
+    public Differences differences() {
+        return differences;
+    }
+
+    public Status.Rows repeatedRequests() {
+        return requests.status(delivery.wallMs());
+    }
+
+    public boolean takesMessages() {
+        return phase == Phase.GATHERING || phase == Phase.EXCHANGING || phase == Phase.READY;
+    }
+
+    /** Whether woken speakers are to be dropped, since all will be run later. */
+    public boolean isSilent() {
+        return phase.compareTo(Phase.SPEAKING) < 0;
+    }
+
+    /** The neighbours that it has yet to hear from. */
+    public List<String> waitingFor() {
+        return delivery.links.stream().filter(this::waitsFor).map(Link::name).toList();
+    }
+
+    private boolean waitsFor(Link link) {
+        return switch (phase) {
+            case COLLECTING, REPLAYING -> !delivery.deposits.hasLogFrom(link);
+            case GATHERING -> !supplies.hasAllFrom(link) || !isListed(link);
+            case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link);
+            case READY -> false;
+        };
+    }
+
+    private boolean isListed(Link link) {
+        return link.isRetired() || listed.contains(link);
+    }
+
+    /** Those of this peer's changes that are to be sent. */
+    public List<Change> lackedBy(Link link, List<Change> changes) {
+        return phase == Phase.READY ? changes : differences.lackedBy(link.peer, changes);
+    }
+
+    /** For each message, before its changes are applied. */
+    public void take(Link link, Message message) {
+        if (phase != Phase.READY) {
+            openWaves.note(link, message, supplies.hasSomeFrom(link));
+        }
+        switch (message.note()) {
+            case RepairNote.Supplied note -> supplies.take(link, note);
+            case RepairNote.Inventory note -> takeInventory(link, note);
+            case RepairNote.Leftovers note -> differences.ofNeighbour(link.peer).add(note.counts());
+            case null -> {}
+        }
+    }
+
+    /** A later one is of a neighbour that has restarted, or has lost its own disk. It may list what this life has said. */
+    private void takeInventory(Link link, RepairNote.Inventory page) {
+        if (!isSilent()) {
+            return;
+        }
+        if (page.isFirst()) {
+            forgetInventory(link);
+        }
+        differences.ownAt(link.peer).add(page.counts());
+        if (page.isLast()) {
+            listed.add(link);
+        }
+    }
+
+    private void forgetInventory(Link link) {
+        listed.remove(link);
+        differences.ownAt(link.peer).clear();
+    }
+
+    /** The neighbour has begun a new life, and has lost all that it was sent. */
+    public void neighbourStartsOver(Link link) {
+        supplies.forget(link);
+        forgetInventory(link);
+        differences.ofNeighbour(link.peer).clear();
+    }
+
+    /** Lists some of what a neighbour's earlier lives have said, from the changes that would take that back. */
+    public void sendInventory(Link link, List<Change> retractions, boolean isFirst, boolean isLast) {
+        if (isFirst || isLast || !retractions.isEmpty()) {
+            tell(link, new RepairNote.Inventory(isFirst, isLast, differences.list(retractions)));
+        }
+    }
+
+    /** All timelines have been queued for a neighbour that recovers. */
+    public void hasResent(Link link) {
+        delivery.rewrites.forEach(
+                link,
+                kept -> delivery.outboxes.send(
+                        link,
+                        null,
+                        kept.flags() | Message.REPAIR | Message.CREDIT,
+                        kept.wave(),
+                        kept.rests(),
+                        kept.changes()));
+        if (phase == Phase.READY) {
+            tell(link, Supplies.ALL);
+        } else {
+            supplies.beginTelling(link);
+        }
+    }
+
+    private void tell(Link link, RepairNote note) {
+        delivery.outboxes.sendNote(link, null, Tau.NONE, note);
+    }
+
+    /** Does a slice, if it can. Returns whether it has. */
+    public boolean work() {
+        if (worker.hasJobs()) {
+            return false;
+        }
+        if (phase.compareTo(Phase.EXCHANGING) >= 0) {
+            supplies.tell(this::tell);
+        }
+        Phase before = phase;
+        switch (phase) {
+            case COLLECTING -> phase = waitingFor().isEmpty() ? beginRepair() : phase;
+            case REPLAYING -> phase = replaySome();
+            case GATHERING -> phase = delivery.links.stream().allMatch(this::hasGatheredFrom) ? Phase.SPEAKING : phase;
+            case SPEAKING -> phase = speakSome();
+            case EXCHANGING -> {
+                return waitingFor().isEmpty() && endSome();
+            }
+            case READY -> {}
+        }
+        return phase != before || phase == Phase.REPLAYING || phase == Phase.SPEAKING;
+    }
+
+    private Phase beginRepair() {
+        layers.batch().forEach(Space.LOG.key(), (key, _) -> {
+            meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
+        });
+        meta.repair = clock.forRepair(delivery.wallMs());
+        delivery.outboxes.begin(root());
+        delivery.deposits.log().noteRepair(meta.repair);
+        return Phase.REPLAYING;
+    }
+
+    private Debt root() {
+        return delivery.outboxes.root(meta.repair);
+    }
+
+    private Phase replaySome() {
+        List<Change> changes = log.next((id, answer) -> requests.restore(id, answer, delivery.wallMs()));
+        changes.forEach(openWaves::note);
+        worker.replay(changes);
+        return log.isDone() ? Phase.GATHERING : Phase.REPLAYING;
+    }
+
+    private boolean hasGatheredFrom(Link link) {
+        return isListed(link) && (supplies.hasSomeFrom(link) || link.isRecovering());
+    }
+
+    private Phase speakSome() {
+        List<Rel> tables = layers.plan().rels;
+        for (; speakingTable < tables.size(); speakingTable++) {
+            Rel table = tables.get(speakingTable);
+            List<Row> page =
+                    table.speaksAbroad ? layers.replay().rows.page(table, lastSpeaker, SPEAKERS_AT_ONCE) : List.of();
+            lastSpeaker = page.isEmpty() ? null : page.getLast().id;
+            if (!page.isEmpty()) {
+                worker.speak(layers.replay().fromTheStart(page));
+                return Phase.SPEAKING;
+            }
+        }
+        return Phase.EXCHANGING;
+    }
+
+    /** Returns a page of leftovers, or if none is left shows the rows. */
+    private boolean endSome() {
+        for (Link link : delivery.links) {
+            Map<Long, Integer> page = differences.ownAt(link.peer).takePage();
+            if (!page.isEmpty()) {
+                delivery.outboxes.sendNote(link, root(), meta.repair, new RepairNote.Leftovers(page));
+                return true;
+            }
+        }
+        openWaves.runAgain();
+        finish();
+        return true;
+    }
+
+    private void finish() {
+        Debt root = root();
+        layers.gate().coverEarlyParts(layers.replay()::nextSerial);
+        layers.replay().rows.forgetViews();
+        layers.holds().showAndCheckAll(layers.gate().decide());
+        phase = Phase.READY;
+        meta.isRecovering = false;
+        meta.forgottenSteps = meta.lastStep = 1;
+        meta.series += 2;
+        delivery.outboxes.finish(root);
+        delivery.links.forEach(link ->
+                delivery.outboxes.send(link, root, Message.REPAIR | Message.SWEEP, meta.repair, Set.of(), List.of()));
+        delivery.recovered();
+    }
+}
