@@ -91,7 +91,11 @@ final class FrameReader {
             case ANSWER -> {
                 long seq = in.number();
                 byte[] notices = in.flag() ? checks.notices(in.bytes()) : null;
-                yield () -> delivery.outboxes.answered(link, seq, notices);
+                yield () -> {
+                    // What is given up on the word of a neighbour's disk is stored with the state of that disk.
+                    link.isChanged = true;
+                    delivery.outboxes.answered(link, seq, notices);
+                };
             }
             case FLOOR -> {
                 int peer = in.integer();
@@ -111,8 +115,8 @@ final class FrameReader {
             case DEPOSITS -> {
                 BooleanSupplier mustSync = delivery.deposits.decode(link, in);
                 yield () -> {
+                    link.isChanged = true;
                     if (mustSync.getAsBoolean()) {
-                        link.isChanged = true;
                         delivery.outboxes.requireSync();
                     }
                 };

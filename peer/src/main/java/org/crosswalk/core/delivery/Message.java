@@ -28,7 +28,10 @@ public record Message(
     public static final int REPAIR = 1;
     /** In a frame: it has been stuck on this link. */
     static final int LATE = 2;
-    /** In a body: its changes are not to be applied. They are {@link Rewrites} of its wave, which the timelines already have. */
+    /**
+     * In a body: its changes are not to be applied, since the timelines that are sent again have them. With {@link #REPAIR} they are {@link
+     * Rewrites} of its wave. Without, it only keeps its wave open until the receiver has recovered.
+     */
     public static final int CREDIT = 2;
     /** It comes straight from a commit at a peer that its neighbour seals for. */
     static final int FIRST = 4;

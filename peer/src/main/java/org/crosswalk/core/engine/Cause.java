@@ -25,6 +25,14 @@ record Cause(@Nullable Debt debt, int flags, Tau wave) {
         return Message.rewrites(flags);
     }
 
+    boolean isOnCredit() {
+        return (flags & Message.CREDIT) != 0;
+    }
+
+    Cause onCredit() {
+        return new Cause(debt, flags | Message.CREDIT, wave);
+    }
+
     Cause paced() {
         return new Cause(debt, flags | Message.PACED, wave);
     }

@@ -1,7 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.recovery.Layers;
-import org.crosswalk.core.recovery.Recovery;
 import java.util.Collection;
 import java.util.List;
 import org.crosswalk.core.admission.PendingWrite;
@@ -16,6 +14,8 @@ import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.recovery.Layers;
+import org.crosswalk.core.recovery.Recovery;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Rows;
@@ -73,7 +73,10 @@ final class Core {
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);
         jobs = new Jobs(this);
-        recovery = new Recovery(new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds), clock, new RepairWorker(this));
+        recovery = new Recovery(
+                new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds),
+                clock,
+                new RepairWorker(this));
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this);

@@ -197,14 +197,17 @@ final class Jobs {
             keepRewrites(link, slice, cause.flags(), cause.wave(), changes);
         });
         slice.spared().forEach((peer, changes) -> {
-            changes.removeIf(change -> isLeftToJob(change, cause));
-            keepRewrites(core.delivery.link(peer), slice, cause.flags(), cause.wave(), changes);
+            // The resend will have them, but their wave must count as stuck until the neighbour has passed them on.
+            Link link = core.delivery.link(peer);
+            leaveToTheirJobs(link, cause.onCredit(), changes);
+            send(link, cause.onCredit(), Set.of(), changes);
+            keepRewrites(link, slice, cause.flags(), cause.wave(), changes);
         });
     }
 
     private void send(Link link, Cause cause, Set<Tau> rests, List<Change> said) {
         List<Change> changes = core.recovery.lackedBy(link, said);
-        if (!changes.isEmpty()) {
+        if (!changes.isEmpty() && !(cause.isOnCredit() && cause.isRepair())) {
             outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), rests, changes);
             core.claimsSent += changes.size();
         }
@@ -225,7 +228,8 @@ final class Jobs {
         changes.removeIf(change -> isLeftToJob(change, cause));
         theirs.forEach((wave, some) -> {
             Cause other = byWave.get(wave).getFirst().cause.unpaced();
-            send(link, cause.isPaced() ? other.paced() : other, Set.of(), some);
+            other = cause.isPaced() ? other.paced() : other;
+            send(link, cause.isOnCredit() ? other.onCredit() : other, Set.of(), some);
         });
     }
 

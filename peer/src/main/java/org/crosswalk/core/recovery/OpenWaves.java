@@ -50,7 +50,7 @@ final class OpenWaves {
         if (!message.is(Message.CREDIT)) {
             message.changes().forEach(this::note);
         }
-        if (message.is(Message.CREDIT) || hasSupplied) {
+        if (message.is(Message.CREDIT) ? message.is(Message.REPAIR) : hasSupplied) {
             for (Change change : Rewrites.among(message.changes(), link.peer, message.wave())) {
                 add(rewritten, message.wave(), Message.via(message.flags()), change)
                         .rests
