@@ -1,13 +1,13 @@
 package org.crosswalk.core.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.storage.Limits;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
  * too.
  */
 class MalformedFramesTest {
-    private static final int SEEDS = Integer.getInteger("seeds", 500);
+    private static final int SEEDS = Integer.getInteger("seeds", 1_000);
     private static final String EXAMS = "CREATE TABLE exam (id INT PRIMARY KEY, course TEXT NOT NULL, grade INT);";
     private static final Network NETWORK = NetworkReader.read(Map.of(
             "peers/south/peer.toml", "api = 'south:7001'\nlink = 'south:8001'",
@@ -63,20 +63,15 @@ class MalformedFramesTest {
     void noDamageBringsTheReceiverDown() {
         assertThat(isTaken(-1, UnaryOperator.identity())).isTrue();
         List<Integer> frames = List.copyOf(frameOfByte);
-        Map<String, String> failures = new TreeMap<>();
-        int refused = 0;
+        int[] refused = {0};
         for (int seed = 0; seed < SEEDS; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            try {
-                refused += isTaken(frames.get(random.nextInt(frames.size())), frame -> damage(frame, random)) ? 0 : 1;
-            } catch (RuntimeException e) {
-                failures.putIfAbsent(
-                        Arrays.stream(e.getStackTrace()).limit(6).toList().toString(),
-                        "seed " + seed + ": " + e + "\n");
-            }
+            int damaged = frames.get(random.nextInt(frames.size()));
+            assertThatCode(() -> refused[0] += isTaken(damaged, frame -> damage(frame, random)) ? 0 : 1)
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
         }
-        assertThat(failures).isEmpty();
-        assertThat(refused).isBetween(1, SEEDS - 1);
+        assertThat(refused[0]).isBetween(1, SEEDS - 1);
     }
 
     @Test
@@ -131,6 +126,9 @@ class MalformedFramesTest {
             north.status();
             north.held(null, 10);
             north.why(NORTHS_EXAM, List.of(ID));
+        }
+        if (damaged < 0) {
+            assertThat(north.lastStep()).as("north's steps").isGreaterThanOrEqualTo(2);
         }
         return true;
     }

@@ -1,8 +1,8 @@
 package org.crosswalk.core.delivery;
 
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.value.Tau;
 
 /** What must hold of a frame's parts beyond that they decode. Each check returns its argument, or throws some runtime exception. */
@@ -59,13 +59,19 @@ final class FrameChecks {
                             || (link.isLaptop && message.wave().origin() == link.peer),
                     "a commit that this peer does not seal");
             message.rests().forEach(this::stamp);
-            message.changes().forEach(this::change);
+            message.changes().forEach(change -> change(link, change));
         }
         return body;
     }
 
-    private void change(Change change) {
-        Rel rel = change.landing(plan);
-        require(rel != null, "a change for another peer's table");
+    /** A neighbour writes only what its own mappings to this peer give. */
+    private void change(Link link, Change change) {
+        if (change.head != Plan.SCOUT) {
+            Mapping mapping = plan.mappings.get(change.head / Plan.HEADS - 1);
+            require(
+                    mapping.source().equals(link.name) && plan.peer(mapping.target()) == plan.self,
+                    "a change by another link's mapping");
+        }
+        require(change.body.cells().length <= change.landing(plan).width, "a row that is wider than its table");
     }
 }

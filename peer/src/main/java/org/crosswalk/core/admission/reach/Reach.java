@@ -78,7 +78,8 @@ public final class Reach {
 
     private int[] entry(int head, int effect) {
         int[][] ofHead = requireNonNull(entries.get(head));
-        return ofHead[(effect - Effect.LOWEST < ofHead.length ? effect : Effect.ANYTHING) - Effect.LOWEST];
+        boolean isKnown = effect >= Effect.LOWEST && effect < Effect.LOWEST + ofHead.length;
+        return ofHead[(isKnown ? effect : Effect.ANYTHING) - Effect.LOWEST];
     }
 
     /** A peer need not have the edition that brought a head. */
