@@ -40,7 +40,7 @@ import picocli.CommandLine.ScopeType;
             RivalsCommand.class,
         })
 public final class Main {
-    private Main() {}
+    Main() {}
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Main()).execute(arguments));

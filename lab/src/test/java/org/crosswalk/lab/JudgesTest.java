@@ -1,0 +1,39 @@
+package org.crosswalk.lab;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs the lab's judges on the third core, as their commands do. What they print says what is wrong. */
+@Tag("third")
+class JudgesTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "chase --seed 5000 --seeds 20 --sequential",
+                "chase --seed 5000 --seeds 20 --invent --keys --uniques",
+                "chase --seed 5000 --seeds 10 --invent --targets 2",
+                "chase path:20 clique:5 keys:100 chain:10 ontology:200",
+                "serial --seed 4000 --seeds 6 --edits 60"
+            })
+    void findsNothing(String arguments) {
+        assertThat(lab(arguments.split(" "))).isZero();
+    }
+
+    /** Small networks have hidden every collapse and loss that only many peers bring. */
+    @Test
+    void threeHundredPeersEndWithTheRowsOfTheModel(@TempDir Path folder) {
+        assertThat(lab("count", "--dir=" + folder, "--peers=300", "--rows=100000", "--seed=9", "--rate=5000", "--seconds=2"))
+                .isZero();
+    }
+
+    private static int lab(String... arguments) {
+        return new CommandLine(new Main()).execute(arguments);
+    }
+}
