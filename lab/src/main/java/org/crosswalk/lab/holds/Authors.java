@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Says who has brought a value or removed a row, where that has only one answer. It has none if several have brought the same, if the row was
  * merged or moved, or if a placeholder is involved.
  */
-record Authors(Receiver shown) {
+record Authors(Receiver shown, Receiver whole) {
     /** The greatest of those who have brought what shows in these columns, or null. */
     @Nullable
     Writer of(Table table, List<Value> values, List<Integer> columns, Comparator<Writer> order) {
@@ -41,7 +41,7 @@ record Authors(Receiver shown) {
         for (int column : columns) {
             Cell winner = row.winner(column);
             Set<Writer> bringers =
-                    writers(item, input -> table.key().contains(column) ? begins(input) : gives(input, column, winner));
+                    writers(shown, item, input -> table.key().contains(column) ? begins(input) : gives(input, column, winner));
             if (bringers.size() != 1 || Unknown.canBeBound(winner.value()) || winner.kind() != Cell.Kind.ENTERED) {
                 return null;
             }
@@ -61,17 +61,16 @@ record Authors(Receiver shown) {
             return Optional.empty();
         }
         Item item = new Item(parent, values);
-        Set<Writer> removers = writers(item, Authors::ends);
-        return removers.size() <= 1
-                        && removers.size() == writers(item, Authors::begins).size()
+        Set<Writer> removers = writers(shown, item, Authors::ends);
+        return removers.size() <= 1 && removers.size() == writers(shown, item, Authors::begins).size() && removers.equals(writers(whole, item, Authors::ends))
                 ? Optional.of(removers)
                 : Optional.empty();
     }
 
-    private Set<Writer> writers(Item item, Predicate<Input> counts) {
-        return shown.inputs()
+    private static Set<Writer> writers(Receiver peer, Item item, Predicate<Input> counts) {
+        return peer.inputs()
                 .filter(input -> input.item().equals(item) && counts.test(input))
-                .map(input -> Writer.of(input, shown.plan()))
+                .map(input -> Writer.of(input, peer.plan()))
                 .collect(Collectors.toSet());
     }
 

@@ -24,7 +24,7 @@ final class Breaches {
 
     Breaches(Reading reading) {
         this.reading = reading;
-        authors = new Authors(reading.shown());
+        authors = new Authors(reading.shown(), reading.whole());
     }
 
     /** Those of the first kind that there are. */

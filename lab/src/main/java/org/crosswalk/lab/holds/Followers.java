@@ -69,7 +69,7 @@ record Followers(Reading reading) {
         return reading.whole()
                 .inputs()
                 .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input.tau()))
-                .filter(input -> input.item().rel().table != null)
+                .filter(input -> reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings)
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
     }
 

@@ -1,5 +1,7 @@
 package org.crosswalk.lab.sequential;
 
+import org.crosswalk.core.meaning.Rel;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -44,6 +46,11 @@ public final class Receiver {
     public Plan plan() {
         return plan;
     }
+
+    /** Whether it is in the peer's schema, and is none of those that the meaning keeps for itself. */
+public boolean isTable(Rel rel) {
+return plan.network.peer(plan.peers.get(plan.self)).tables().containsKey(rel.table.name());
+}
 
     /** In their order. */
     public Stream<Input> inputs() {

@@ -61,8 +61,7 @@ public final class Snapshot implements World {
         List<Image> rows = new ArrayList<>();
         items.forEach((item, state) -> {
             Rel rel = item.rel();
-            if (rel.hasRows
-                    && !rel.isBindings
+            if (receiver.isTable(rel)
                     && state.live(rel) != null
                     && tables.row(rel, item.key()) instanceof Image row
                     && row.parts().getFirst().key().equals(item.key())) {

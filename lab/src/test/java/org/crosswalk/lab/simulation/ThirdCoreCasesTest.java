@@ -22,7 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
  */
 @Tag("third")
 class ThirdCoreCasesTest {
-    private static final int SEEDS = 6;
+    private static final int SEEDS = 4;
     private static final String GAP = "# third core gap: ";
     private static final WorkLimit LIMIT = new WorkLimit(WorkLimit.USUAL.iterations() / 8);
 

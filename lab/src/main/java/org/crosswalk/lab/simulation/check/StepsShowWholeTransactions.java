@@ -24,6 +24,8 @@ import org.crosswalk.value.Tau;
 final class StepsShowWholeTransactions implements Checker {
     private final Scene scene;
     private final Map<String, List<Set<String>>> shown = new TreeMap<>();
+    /** For the peers that can be judged, their tables after each transaction. */
+ private final Map<String, List<Set<String>>> whole = new TreeMap<>();
     private boolean isDisturbed;
 
     StepsShowWholeTransactions(Scene scene) {
@@ -42,12 +44,14 @@ final class StepsShowWholeTransactions implements Checker {
 
     @Override
     public void settled(long workMs) {
-        shown.clear();
+        whole.forEach((peer, states) -> judge(peer, requireNonNull(shown.get(peer)), states));
+ shown.clear();
+ whole.clear();
         isDisturbed = false;
     }
 
     /** Takes what was expected at the last quiet phase through the transactions since, if it can judge those. */
-    void judge(Expectation expected, Log log) {
+    void follow(Expectation expected, Log log) {
         List<Tau> fresh = List.copyOf(expected.run().rest(log));
         List<String> origins =
                 fresh.stream().map(expected.run()::origin).distinct().toList();
@@ -58,15 +62,13 @@ final class StepsShowWholeTransactions implements Checker {
             return;
         }
         shown.remove(origins.getFirst());
-        Map<String, List<Set<String>>> whole = new HashMap<>();
-        note(expected, whole);
-        fresh.forEach(stamp -> note(expected.after(log.upTo(stamp)), whole));
-        shown.forEach((peer, states) -> judge(peer, states, requireNonNull(whole.get(peer))));
+        note(expected);
+        fresh.forEach(stamp -> note(expected.after(log.upTo(stamp))));
     }
 
     /** Both lists are in the order of time. */
-    void judge(String peer, List<Set<String>> states, List<Set<String>> whole) {
-        List<Set<String>> left = whole;
+    private void judge(String peer, List<Set<String>> states, List<Set<String>> allowed) {
+        List<Set<String>> left = allowed;
         for (Set<String> state : states) {
             if (!left.contains(state)) {
                 String nearest = left.stream()
@@ -82,7 +84,7 @@ final class StepsShowWholeTransactions implements Checker {
         }
     }
 
-    private void note(Expectation expected, Map<String, List<Set<String>>> whole) {
+    private void note(Expectation expected) {
         for (String peer : shown.keySet()) {
             Tables tables = Tables.readFrom(
                     expected.fresh().engine(peer), scene.network().peer(peer));

@@ -42,7 +42,7 @@ public final class ThirdCore implements Insides, Checker {
     public void settled(long workMs) {
         Log log = Log.of(scene.network(), scene.cluster());
         if (expected != null) {
-            steps.judge(expected, log);
+            steps.follow(expected, log);
         }
         expected = expected == null ? Expectation.of(log, FreshEngines.Redefinition.PLAIN) : expected.after(log);
         expected.require(scene);

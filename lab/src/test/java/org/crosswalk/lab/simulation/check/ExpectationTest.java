@@ -102,7 +102,8 @@ class ExpectationTest {
         for (Tables tables : shown) {
             checker.stepped("west", new Step(1, List.of(), List.of()), tables);
         }
-        checker.judge(before, registers.log());
+        checker.follow(before, registers.log());
+checker.settled(0);
     }
 
     private Expectation expectation() {
