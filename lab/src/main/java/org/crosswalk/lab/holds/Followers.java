@@ -1,5 +1,7 @@
 package org.crosswalk.lab.holds;
 
+import java.util.stream.Stream;
+
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions of other peers that show although they need a held one. */
 record Followers(Reading reading) {
+ private static final String OUT_OF_ORDER = "follows a held one under strict_order";
+
     /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
     boolean hasArguableOne() {
         return inputsByTransaction().values().stream()
@@ -38,24 +42,23 @@ record Followers(Reading reading) {
     List<Fault> faults() {
         Plan plan = reading.plan();
         // Only the first, since holding it may spare a later one.
-        return inputsByTransaction().entrySet().stream()
+        Stream<Fault> ofOwnInputs = inputsByTransaction().entrySet().stream()
                 .flatMap(entry -> why(entry.getKey(), entry.getValue()).stream()
                         .map(why -> new Fault(
                                 Fault.Kind.NEEDS_A_HELD_ONE,
                                 plan.name(entry.getKey()) + " " + why,
-                                Writer.whole(entry.getKey(), plan))))
-                .limit(1)
-                .toList();
+                                Writer.whole(entry.getKey(), plan))));
+ Stream<Fault> ofRowsLetThrough = reading.shown().inputs()
+    .filter(this::isRead)
+    .flatMap(input -> reading.strictAuthor(input).stream())
+    .filter(this::isBehindAStrictHold)
+    .map(txn -> new Fault(Fault.Kind.NEEDS_A_HELD_ONE, plan.name(txn) + " " + OUT_OF_ORDER, Writer.whole(txn, plan)));
+ return Stream.concat(ofRowsLetThrough, ofOwnInputs).limit(1).toList();
     }
 
     /** Whether an earlier transaction of its origin is held, and the peer asks for that origin's order. */
     boolean isBehindAStrictHold(Tau txn) {
-        Plan plan = reading.plan();
-        return plan.network
-                        .peer(plan.peers.get(plan.self))
-                        .trust()
-                        .strictOrder()
-                        .contains(plan.peers.get(txn.origin()))
+        return reading.isStrict(txn)
                 && reading.held().stream()
                         .anyMatch(other -> other.txn().origin() == txn.origin()
                                 && other.txn().isBefore(txn));
@@ -68,14 +71,18 @@ record Followers(Reading reading) {
         }
         return reading.whole()
                 .inputs()
-                .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input.tau()))
-                .filter(input -> reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings)
+                .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input))
+                .filter(this::isRead)
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
     }
 
+private boolean isRead(Input input) {
+return reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings;
+}
+
     private Optional<String> why(Tau txn, List<Input> inputs) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
-            return Optional.of("follows a held one under strict_order");
+            return Optional.of(OUT_OF_ORDER);
         }
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()

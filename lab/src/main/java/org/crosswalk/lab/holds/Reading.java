@@ -1,5 +1,7 @@
 package org.crosswalk.lab.holds;
 
+import java.util.Optional;
+
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
@@ -74,8 +76,20 @@ final class Reading {
         return !faults().isEmpty() || new Followers(this).hasArguableOne();
     }
 
-    private boolean isHeld(Input input) {
-        return isHeld(input.tau()) || held.contains(Writer.of(input, plan()));
+    boolean isHeld(Input input) {
+        return isHeld(input.tau()) || held.contains(Writer.of(input, plan())) || strictAuthor(input).filter(this::isHeld).isPresent();
+    }
+
+    boolean isStrict(Tau txn) {
+        Plan plan = plan();
+        return plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream().anyMatch(name -> plan.peer(name) == txn.origin());
+    }
+
+    /** Under {@code strict_order}, a row is held with the transaction that entered it, whichever has let it through. */
+    Optional<Tau> strictAuthor(Input input) {
+        return input.isCounted() || input.kind() != State.START || !input.body().exists()
+                ? Optional.empty()
+                : Optional.of(input.body().root()).filter(this::isStrict);
     }
 
     /** Such a value does not show because another row repeats it. */
