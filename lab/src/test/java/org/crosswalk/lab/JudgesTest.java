@@ -1,13 +1,13 @@
 package org.crosswalk.lab;
 
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Runs the lab's judges on the third core, as their commands do. What they print says what is wrong. */
@@ -29,7 +29,14 @@ class JudgesTest {
     /** Small networks have hidden every collapse and loss that only many peers bring. */
     @Test
     void threeHundredPeersEndWithTheRowsOfTheModel(@TempDir Path folder) {
-        assertThat(lab("count", "--dir=" + folder, "--peers=300", "--rows=100000", "--seed=9", "--rate=5000", "--seconds=2"))
+        assertThat(lab(
+                        "count",
+                        "--dir=" + folder,
+                        "--peers=300",
+                        "--rows=100000",
+                        "--seed=9",
+                        "--rate=5000",
+                        "--seconds=2"))
                 .isZero();
     }
 

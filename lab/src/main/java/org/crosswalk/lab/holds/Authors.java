@@ -40,8 +40,8 @@ record Authors(Receiver shown, Receiver whole) {
         List<Writer> writers = new ArrayList<>();
         for (int column : columns) {
             Cell winner = row.winner(column);
-            Set<Writer> bringers =
-                    writers(shown, item, input -> table.key().contains(column) ? begins(input) : gives(input, column, winner));
+            Set<Writer> bringers = writers(
+                    shown, item, input -> table.key().contains(column) ? begins(input) : gives(input, column, winner));
             if (bringers.size() != 1 || Unknown.canBeBound(winner.value()) || winner.kind() != Cell.Kind.ENTERED) {
                 return null;
             }
@@ -62,7 +62,10 @@ record Authors(Receiver shown, Receiver whole) {
         }
         Item item = new Item(parent, values);
         Set<Writer> removers = writers(shown, item, Authors::ends);
-        return removers.size() <= 1 && removers.size() == writers(shown, item, Authors::begins).size() && removers.equals(writers(whole, item, Authors::ends))
+        return removers.size() <= 1
+                        && removers.size()
+                                == writers(shown, item, Authors::begins).size()
+                        && removers.equals(writers(whole, item, Authors::ends))
                 ? Optional.of(removers)
                 : Optional.empty();
     }

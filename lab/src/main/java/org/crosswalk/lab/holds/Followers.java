@@ -1,7 +1,5 @@
 package org.crosswalk.lab.holds;
 
-import java.util.stream.Stream;
-
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions of other peers that show although they need a held one. */
 record Followers(Reading reading) {
- private static final String OUT_OF_ORDER = "follows a held one under strict_order";
+    private static final String OUT_OF_ORDER = "follows a held one under strict_order";
 
     /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
     boolean hasArguableOne() {
@@ -48,12 +47,14 @@ record Followers(Reading reading) {
                                 Fault.Kind.NEEDS_A_HELD_ONE,
                                 plan.name(entry.getKey()) + " " + why,
                                 Writer.whole(entry.getKey(), plan))));
- Stream<Fault> ofRowsLetThrough = reading.shown().inputs()
-    .filter(this::isRead)
-    .flatMap(input -> reading.strictAuthor(input).stream())
-    .filter(this::isBehindAStrictHold)
-    .map(txn -> new Fault(Fault.Kind.NEEDS_A_HELD_ONE, plan.name(txn) + " " + OUT_OF_ORDER, Writer.whole(txn, plan)));
- return Stream.concat(ofRowsLetThrough, ofOwnInputs).limit(1).toList();
+        Stream<Fault> ofRowsLetThrough = reading.shown()
+                .inputs()
+                .filter(this::isRead)
+                .flatMap(input -> reading.strictAuthor(input).stream())
+                .filter(this::isBehindAStrictHold)
+                .map(txn -> new Fault(
+                        Fault.Kind.NEEDS_A_HELD_ONE, plan.name(txn) + " " + OUT_OF_ORDER, Writer.whole(txn, plan)));
+        return Stream.concat(ofRowsLetThrough, ofOwnInputs).limit(1).toList();
     }
 
     /** Whether an earlier transaction of its origin is held, and the peer asks for that origin's order. */
@@ -76,9 +77,9 @@ record Followers(Reading reading) {
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
     }
 
-private boolean isRead(Input input) {
-return reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings;
-}
+    private boolean isRead(Input input) {
+        return reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings;
+    }
 
     private Optional<String> why(Tau txn, List<Input> inputs) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {

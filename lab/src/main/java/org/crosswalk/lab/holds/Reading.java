@@ -1,9 +1,8 @@
 package org.crosswalk.lab.holds;
 
-import java.util.Optional;
-
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.core.meaning.Plan;
@@ -77,12 +76,15 @@ final class Reading {
     }
 
     boolean isHeld(Input input) {
-        return isHeld(input.tau()) || held.contains(Writer.of(input, plan())) || strictAuthor(input).filter(this::isHeld).isPresent();
+        return isHeld(input.tau())
+                || held.contains(Writer.of(input, plan()))
+                || strictAuthor(input).filter(this::isHeld).isPresent();
     }
 
     boolean isStrict(Tau txn) {
         Plan plan = plan();
-        return plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream().anyMatch(name -> plan.peer(name) == txn.origin());
+        return plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream()
+                .anyMatch(name -> plan.peer(name) == txn.origin());
     }
 
     /** Under {@code strict_order}, a row is held with the transaction that entered it, whichever has let it through. */

@@ -1,7 +1,5 @@
 package org.crosswalk.lab.sequential;
 
-import org.crosswalk.core.meaning.Rel;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -19,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.value.Tau;
 
@@ -48,9 +47,9 @@ public final class Receiver {
     }
 
     /** Whether it is in the peer's schema, and is none of those that the meaning keeps for itself. */
-public boolean isTable(Rel rel) {
-return plan.network.peer(plan.peers.get(plan.self)).tables().containsKey(rel.table.name());
-}
+    public boolean isTable(Rel rel) {
+        return plan.network.peer(plan.peers.get(plan.self)).tables().containsKey(rel.table.name());
+    }
 
     /** In their order. */
     public Stream<Input> inputs() {

@@ -1,8 +1,9 @@
 package org.crosswalk.lab.chase;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TextbookTest {
     private static final long X = -1;
@@ -14,14 +15,17 @@ class TextbookTest {
     @Test
     void aRecursionReachesItsClosure() {
         Tgd transitive = Tgd.of(path(X, Y), path(Y, Z), path(X, Z));
-        assertThat(Textbook.chase(List.of(path(1, 2), path(2, 3), path(3, 4)), List.of(transitive)).orElseThrow().all())
+        assertThat(Textbook.chase(List.of(path(1, 2), path(2, 3), path(3, 4)), List.of(transitive))
+                        .orElseThrow()
+                        .all())
                 .containsExactlyInAnyOrder(path(1, 2), path(2, 3), path(3, 4), path(1, 3), path(2, 4), path(1, 4));
     }
 
     @Test
     void aKeyGivesAnInventedValueItsConstant() {
         List<Tgd> tgds = List.of(Tgd.of(path(X, Y), room(X, Z)), Tgd.of(path(X, Y), room(X, Y)));
-        assertThat(Textbook.chase(List.of(path(1, 2)), tgds).orElseThrow().of(room)).containsExactly(room(1, 2));
+        assertThat(Textbook.chase(List.of(path(1, 2)), tgds).orElseThrow().of(room))
+                .containsExactly(room(1, 2));
         assertThat(Textbook.chase(List.of(path(1, 2), path(1, 3)), tgds)).isEmpty();
     }
 

@@ -1,16 +1,16 @@
 package org.crosswalk.lab.holds;
 
-import org.crosswalk.lab.sequential.Log;
-import java.util.Optional;
-import org.crosswalk.lab.sequential.SequentialRun;
-import java.util.Set;
-import org.crosswalk.lab.sim.Tables;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import java.util.Set;
 import org.crosswalk.lab.holds.HoldsOracle.Property;
+import org.crosswalk.lab.sequential.Log;
+import org.crosswalk.lab.sequential.SequentialRun;
+import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.check.Registers;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Gives the oracle what west might show and hold, right and wrong. An exam is three numbers: id, seat and grade. */
 @Tag("third")

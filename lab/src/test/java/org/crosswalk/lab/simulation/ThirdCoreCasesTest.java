@@ -1,20 +1,20 @@
 package org.crosswalk.lab.simulation;
 
-import org.crosswalk.lab.simulation.script.Case;
-import org.crosswalk.lab.simulation.script.CaseReader;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.crosswalk.network.Network;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.crosswalk.lab.simulation.script.Case;
+import org.crosswalk.lab.simulation.script.CaseReader;
+import org.crosswalk.network.Network;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Plays every shrunk case on the third core, each under the delays of several seeds. One with a line {@code # third core gap: WHY} must fail
@@ -29,7 +29,10 @@ class ThirdCoreCasesTest {
     static List<Path> files() throws IOException {
         try (Stream<Path> kept = Files.walk(Path.of("cases"));
                 Stream<Path> open = Files.walk(Path.of("open-cases"))) {
-            return Stream.concat(kept, open).filter(Files::isRegularFile).sorted().toList();
+            return Stream.concat(kept, open)
+                    .filter(Files::isRegularFile)
+                    .sorted()
+                    .toList();
         }
     }
 
@@ -45,7 +48,9 @@ class ThirdCoreCasesTest {
                 .map(verdict -> "seed %d: %s".formatted(verdict.played().seed(), verdict.describe()))
                 .findFirst();
         if (text.lines().anyMatch(line -> line.startsWith(GAP))) {
-            assertThat(failure).as("%s passes, so remove its line '%s'", file, GAP).isPresent();
+            assertThat(failure)
+                    .as("%s passes, so remove its line '%s'", file, GAP)
+                    .isPresent();
         } else {
             assertThat(failure).as("%s", file).isEmpty();
         }

@@ -1,21 +1,28 @@
 package org.crosswalk.lab.simulation;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.crosswalk.lab.simulation.script.Feature;
-import java.util.stream.LongStream;
-import org.crosswalk.lab.simulation.script.Menu;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.crosswalk.lab.simulation.script.Feature;
+import org.crosswalk.lab.simulation.script.Menu;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Plays fixed seeds on the third core. Each set of features is one in which fresh seeds seldom fail, since any change of timing gives a seed another run. */
 @Tag("third")
 class ThirdCoreSeedsTest {
     /** Invented ids have tests of their own, and long histories take too long. */
     private static final Menu PLAIN = Menu.without(
-            Feature.INVENTED_IDS, Feature.NESTED_IDS, Feature.ID_CHURN, Feature.SELF_MAPPINGS, Feature.HOT_ROWS, Feature.WIPES, Feature.RESTORES);
+            Feature.INVENTED_IDS,
+            Feature.NESTED_IDS,
+            Feature.ID_CHURN,
+            Feature.SELF_MAPPINGS,
+            Feature.HOT_ROWS,
+            Feature.WIPES,
+            Feature.RESTORES);
 
     @Test
     void randomNetworksKeepEveryPromiseUnderFaults() {
@@ -32,7 +39,8 @@ class ThirdCoreSeedsTest {
         Findings findings = new Findings(1);
         LongStream.range(0, seeds).mapToObj(seed -> Trial.play(seed, menu)).forEach(findings::add);
         assertThat(findings.score())
-                .as(() -> findings + "\n" + findings.examples().stream().map(Findings::report).toList())
+                .as(() -> findings + "\n"
+                        + findings.examples().stream().map(Findings::report).toList())
                 .isEqualTo(seeds + " passed, 0 undecided, 0 slow, 0 wrong");
     }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,8 @@ final class StepsShowWholeTransactions implements Checker {
     private final Scene scene;
     private final Map<String, List<Set<String>>> shown = new TreeMap<>();
     /** For the peers that can be judged, their tables after each transaction. */
- private final Map<String, List<Set<String>>> whole = new TreeMap<>();
+    private final Map<String, List<Set<String>>> whole = new TreeMap<>();
+
     private boolean isDisturbed;
 
     StepsShowWholeTransactions(Scene scene) {
@@ -45,8 +45,8 @@ final class StepsShowWholeTransactions implements Checker {
     @Override
     public void settled(long workMs) {
         whole.forEach((peer, states) -> judge(peer, requireNonNull(shown.get(peer)), states));
- shown.clear();
- whole.clear();
+        shown.clear();
+        whole.clear();
         isDisturbed = false;
     }
 

@@ -1,19 +1,19 @@
 package org.crosswalk.lab.simulation.check;
 
-import org.crosswalk.store.Batch;
-import org.crosswalk.lab.sequential.Contrast;
-import org.crosswalk.lab.sequential.FreshEngines;
-import org.crosswalk.lab.sim.Host;
-import java.util.List;
-import org.crosswalk.lab.sequential.Log;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.lab.sim.Tables;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.lab.sequential.Contrast;
+import org.crosswalk.lab.sequential.FreshEngines;
+import org.crosswalk.lab.sequential.Log;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Batch;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Shows that each judge of a quiet network objects to a sabotaged input. An exam is three numbers: id, seat and grade. */
 @Tag("third")
@@ -40,7 +40,8 @@ class ExpectationTest {
     void soAreOtherRowsThanAFreshEngineHas() {
         FreshEngines behind = expectation().fresh();
         registers.enter(1, 1, 5);
-        assertObjects("ArrivalOrderLeavesNoTrace", () -> new Expectation(expectation().run(), behind).require(scene));
+        assertObjects(
+                "ArrivalOrderLeavesNoTrace", () -> new Expectation(expectation().run(), behind).require(scene));
     }
 
     @Test
@@ -103,7 +104,7 @@ class ExpectationTest {
             checker.stepped("west", new Step(1, List.of(), List.of()), tables);
         }
         checker.follow(before, registers.log());
-checker.settled(0);
+        checker.settled(0);
     }
 
     private Expectation expectation() {
@@ -116,6 +117,8 @@ checker.settled(0);
 
     private static void assertObjects(String checker, Runnable judging) {
         assertThatThrownBy(judging::run)
-                .isInstanceOfSatisfying(Violation.class, violation -> assertThat(violation.checker()).isEqualTo(checker));
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.checker()).isEqualTo(checker));
     }
 }

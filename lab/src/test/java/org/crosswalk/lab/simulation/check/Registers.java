@@ -1,20 +1,20 @@
 package org.crosswalk.lab.simulation.check;
 
-import java.util.Arrays;
-import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.protocol.Edit;
-import java.util.List;
 import com.google.common.collect.Lists;
-import org.crosswalk.lab.sequential.Log;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import org.crosswalk.network.Network;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sequential.Log;
+import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.network.Table;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 
 /** North's exams go to west, which wants grades below 10 and each seat once. */
@@ -23,8 +23,10 @@ public final class Registers {
             "peers/north/peer.toml", "api = 'north:7001'\nlink = 'north:8001'",
             "peers/west/peer.toml", "api = 'west:7001'\nlink = 'west:8001'",
             "peers/north/schema.sql", "CREATE TABLE exam (id INT PRIMARY KEY, seat INT, grade INT);",
-            "peers/west/schema.sql", "CREATE TABLE exam (id INT PRIMARY KEY, seat INT UNIQUE, grade INT CHECK (grade < 10));",
-            "mappings/all.map", "mapping m: north.exam(id: i, seat: s, grade: g) -> west.exam(id: i, seat: s, grade: g)."));
+            "peers/west/schema.sql",
+                    "CREATE TABLE exam (id INT PRIMARY KEY, seat INT UNIQUE, grade INT CHECK (grade < 10));",
+            "mappings/all.map",
+                    "mapping m: north.exam(id: i, seat: s, grade: g) -> west.exam(id: i, seat: s, grade: g)."));
     public final Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
 
     public Registers() {
@@ -46,7 +48,9 @@ public final class Registers {
     public Tables west(int... cells) {
         Table exam = network.peer("west").tables().get("exam");
         Tables tables = new Tables(network.peer("west"));
-        tables.apply(rows(cells).stream().map(row -> new Step.Change(exam, row.subList(0, 1), row)).toList());
+        tables.apply(rows(cells).stream()
+                .map(row -> new Step.Change(exam, row.subList(0, 1), row))
+                .toList());
         return tables;
     }
 
@@ -55,6 +59,7 @@ public final class Registers {
     }
 
     private static List<List<Value>> rows(int... cells) {
-        return Lists.partition(Arrays.stream(cells).<Value>mapToObj(Value.Int::new).toList(), 3);
+        return Lists.partition(
+                Arrays.stream(cells).<Value>mapToObj(Value.Int::new).toList(), 3);
     }
 }
