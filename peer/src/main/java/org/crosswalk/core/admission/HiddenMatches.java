@@ -13,6 +13,7 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.replay.Tally;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -74,6 +75,18 @@ public final class HiddenMatches {
         byRow.trim();
     }
 
+    /** Hides a count that is new. */
+    void arrive(Part.Count count) {
+        if (count.more() < 0) {
+            batch.put(endedKey(count.tally()), Batch.NOTHING);
+        }
+        hide(count);
+    }
+
+    private static Encoder endedKey(long tally) {
+        return Space.ENDED_MATCH.key().fixed64(tally);
+    }
+
     public void hide(Part.Count count) {
         add(count, 1);
     }
@@ -116,13 +129,38 @@ public final class HiddenMatches {
         }
         Set<Event> exceptions = new HashSet<>(0);
         for (Hidden hidden : ofRow.values()) {
-            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches;
+            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches || hasShownMember(hidden);
             if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
                 rows.reach(row, Tau.NONE);
             }
             addExceptions(row, hidden, hasMatch, exceptions);
         }
         return exceptions;
+    }
+
+    /** The sum is too low if the end of a match shows while its start is held. Only the members can tell that. */
+    private boolean hasShownMember(Hidden hidden) {
+        if (!visibility.hasHolds() || batch.get(endedKey(hidden.tally)) == null) {
+            return false;
+        }
+        Map<Tau, Long> shown = new HashMap<>();
+        for (Tally.Entry entry : new Tally(batch, hidden.tally).all()) {
+
+            Tau txn = entry.tau().txn();
+            boolean isHidden = entry.tau().isEdition()
+                    ? entry.sum() > 0
+                    : visibility.isHeld(visibility.writer(txn, hidden.feed)) || isPending(txn, hidden.tally);
+            if (!isHidden) {
+                shown.merge(entry.member(), entry.sum(), Long::sum);
+            }
+        }
+        return shown.values().stream().anyMatch(matches -> matches > 0);
+    }
+
+    private boolean isPending(Tau txn, long tally) {
+        return Part.allOf(batch, txn).stream()
+                .anyMatch(part -> visibility.isPending(part.serial())
+                        && part.counts().stream().anyMatch(count -> count.tally() == tally));
     }
 
     /** Whether the row's checkpoint is enough to show a claim that has a match. */

@@ -89,7 +89,7 @@ public final class PendingWrite {
 
     public void addCount(Tau txn, Part.Count count, Visibility visibility) {
         part(txn).counts().add(count);
-        visibility.matches().hide(count);
+        visibility.matches().arrive(count);
     }
 
     private Part part(Tau txn) {

@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -65,7 +66,7 @@ public final class Head {
             terms.add(isDefault ? new Literal(atom.table().columns().get(c).defaultValue()) : term(atom, c));
         }
         for (int c = 0; c < width; c++) {
-            name(c);
+            name(c, Set.of());
         }
         atom.table().key().forEach(this::addToKey);
         Set<Integer> used = new HashSet<>();
@@ -98,33 +99,38 @@ public final class Head {
         return Atoms.slots(atom);
     }
 
-    private void name(int column) {
-        Map.Entry<Atom, List<Integer>> naming = naming(terms.get(column), 0);
+    /** {@code above} are the ids that this one helps to name, which cannot name it in turn. */
+    private void name(int column, Set<Expression> above) {
+        Map.Entry<Atom, List<Integer>> naming = naming(terms.get(column), above);
         if (naming != null) {
-            terms.set(column, null);
+            Set<Expression> path = with(above, requireNonNull(terms.set(column, null)));
             List<Integer> arguments = new ArrayList<>();
             for (int unique : naming.getValue()) {
                 if (naming.getKey() != atom) {
                     terms.add(term(naming.getKey(), unique));
                 }
                 arguments.add(naming.getKey() == atom ? unique : terms.size() - 1);
-                name(arguments.getLast());
+                name(arguments.getLast(), path);
             }
             names.add(new Name(naming.getKey().table(), naming.getValue(), arguments, column));
         }
     }
 
+    private static Set<Expression> with(Set<Expression> some, Expression more) {
+        return Sets.union(some, Set.of(more));
+    }
+
     /** The head atom whose key an invented variable is, with the first UNIQUE rule that it gives in full. */
-    private Map.@Nullable Entry<Atom, List<Integer>> naming(@Nullable Expression term, int depth) {
-        if (term instanceof Variable(int slot) && !bound.contains(slot) && depth < 4) {
+    private Map.@Nullable Entry<Atom, List<Integer>> naming(@Nullable Expression term, Set<Expression> above) {
+        if (term instanceof Variable(int slot) && !bound.contains(slot) && !above.contains(term)) {
             for (Atom other : mapping.head()) {
                 if (other.table().key().size() == 1
                         && term.equals(term(other, other.table().key().getFirst()))) {
                     for (List<Integer> unique : other.table().uniques()) {
                         if (unique.stream()
                                 .map(c -> term(other, c))
-                                .allMatch(t ->
-                                        t != null && (bound.containsAll(t.slots()) || naming(t, depth + 1) != null))) {
+                                .allMatch(t -> t != null
+                                        && (bound.containsAll(t.slots()) || naming(t, with(above, term)) != null))) {
                             return Map.entry(other, unique);
                         }
                     }

@@ -41,6 +41,7 @@ public enum Space {
     HERALD('g'),
     HOLD('h'),
     SPILL('S'),
+    ENDED_MATCH('M'),
     STEP('s');
 
     public final char code;

@@ -186,8 +186,15 @@ final class Blame {
         return event.body.cells().length > column
                 && event.body.cell(column) instanceof Cell given
                 && image.cells().get(column).stream()
-                        .anyMatch(
-                                cell -> cell.value().equals(image.winner(column).value()) && isSame(given, cell));
+                        .anyMatch(cell -> agrees(cell, image.winner(column)) && isSame(given, cell));
+    }
+
+    /** An equal value that its author has since updated is no longer the row's. */
+    private static boolean agrees(Cell cell, Cell winner) {
+        return cell.value().equals(winner.value())
+                && (winner.isInsert()
+                        || cell.author().origin() != winner.author().origin()
+                        || !cell.age().isBefore(winner.age()));
     }
 
     private static boolean ends(Event event) {

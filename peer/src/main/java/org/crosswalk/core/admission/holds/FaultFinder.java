@@ -108,17 +108,25 @@ final class FaultFinder {
             if (unique.differ(sound, item.now()) && unique.of(item.now()) instanceof Value[] values) {
                 List<Row> rivals = constraints.having(unique, values, Integer.MAX_VALUE);
                 if (rivals.size() > 1) {
-                    Tau weakest = culprit(() -> rivals.stream()
-                            .map(rival -> blame.claimant(rival, unique.columns()))
-                            .reduce(Tau.NONE, (one, other) -> blame.weaker(item.row.rel, one, other)));
-                    List<Row> weighed = rivals.stream()
-                            .flatMap(rival -> blame.items(rival, rival.rel.key).stream())
-                            .toList();
-                    faults.add(new Fault(
-                            "unique", "another row has " + unique.describe(values), item.row, weakest, weighed));
+                    faults.add(clash(unique, values, rivals, item.row));
                 }
             }
         }
+    }
+
+    /** It is listed for the row that loses. */
+    private Fault clash(Columns unique, Value[] values, List<Row> rivals, Row changed) {
+        Row loser = changed;
+        Tau weakest = Tau.NONE;
+        for (Row rival : purpose == Purpose.HOLD ? rivals : List.<Row>of()) {
+            Tau weaker = blame.weaker(rival.rel, weakest, blame.claimant(rival, unique.columns()));
+            loser = weaker.equals(weakest) ? loser : rival;
+            weakest = weaker;
+        }
+        List<Row> weighed = rivals.stream()
+                .flatMap(rival -> blame.items(rival, rival.rel.key).stream())
+                .toList();
+        return new Fault("unique", "another row has " + unique.describe(values), loser, weakest, weighed);
     }
 
     /** A row has no id, since another has the one that it was given. */

@@ -12,21 +12,22 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the remote transactions that cannot do without a held one. */
+/** Finds the transactions that cannot do without a held one. */
 final class Followers {
     private Followers() {}
 
     /**
      * The first that shows in an item, or none. It brings a value that was computed from the held one, takes a key that only
-     * the hold keeps, or updates a row that only the held one supports.
+     * the hold keeps, or updates a row that only the held one supports. An own one is held only for the last, behind an own insert.
      */
     static Tau first(Row row, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
         visibility.forEachShown(row, (shown, event) -> {
             if (found.isEmpty()
                     && !event.counted
-                    && event.txn.origin() != self
-                    && follows(row, shown, event, visibility)) {
+                    && (event.txn.origin() == self
+                            ? followsOwnInsert(row, shown, event, visibility)
+                            : follows(row, shown, event, visibility))) {
                 found.add(event.txn);
             }
         });
@@ -50,6 +51,18 @@ final class Followers {
                                 .noneMatch(other -> other.tau.isOfSameTxn(event.tau)
                                         && isSupport(other)
                                         && visibility.shows(other));
+    }
+
+    private static boolean followsOwnInsert(Row row, State shown, Event event, Visibility visibility) {
+        Tau insert = event.body.birth().txn();
+        return event.kind == State.EDIT
+                && !row.rel.isBindings
+                && insert.origin() == event.txn.origin()
+                && visibility.isHeld(insert)
+                && updatesHiddenRow(
+                        event,
+                        shown.live(row.rel),
+                        row.stateAt(event.tau.txn().previous()).live(row.rel));
     }
 
     private static boolean isSupport(Event event) {

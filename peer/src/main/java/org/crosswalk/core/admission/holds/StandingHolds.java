@@ -19,6 +19,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The holds in the store, each with its reason and its footprint, and by slot those that read or write it. */
 final class StandingHolds {
@@ -186,23 +187,29 @@ final class StandingHolds {
         }
     }
 
+    @Nullable
+    Hold get(Tau writer) {
+        return batch.get(key(writer)) instanceof byte[] record ? read(writer, record) : null;
+    }
+
+    private Hold read(Tau writer, byte[] record) {
+        Decoder in = new Decoder(record);
+        Footprint.read(in);
+        return new Hold(
+                plan.name(writer),
+                in.text(),
+                in.text(),
+                plan.rels.get(in.integer()).table,
+                in.values(),
+                writer.sortable());
+    }
+
     /** Adds the first holds after this one. */
     void list(Tau after, int limit, SortedMap<Tau, Hold> into) {
         int[] left = {limit};
         if (count > 0 && limit > 0) {
             batch.scan(prefix(HOLDS), key(after.next()), (key, record) -> {
-                Tau writer = writerOf(key);
-                Decoder in = new Decoder(record);
-                Footprint.read(in);
-                into.put(
-                        writer.txn(),
-                        new Hold(
-                                plan.name(writer),
-                                in.text(),
-                                in.text(),
-                                plan.rels.get(in.integer()).table,
-                                in.values(),
-                                writer.sortable()));
+                into.put(writerOf(key).txn(), read(writerOf(key), record));
                 return --left[0] > 0;
             });
         }
