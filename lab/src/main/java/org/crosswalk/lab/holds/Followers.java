@@ -1,6 +1,7 @@
 package org.crosswalk.lab.holds;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the transactions of other peers that show although they need a held one. */
+/** Finds the transactions that show although they need a held one. */
 record Followers(Reading reading) {
     private static final String OUT_OF_ORDER = "follows a held one under strict_order";
 
@@ -41,20 +42,24 @@ record Followers(Reading reading) {
     List<Fault> faults() {
         Plan plan = reading.plan();
         // Only the first, since holding it may spare a later one.
-        Stream<Fault> ofOwnInputs = inputsByTransaction().entrySet().stream()
-                .flatMap(entry -> why(entry.getKey(), entry.getValue()).stream()
-                        .map(why -> new Fault(
-                                Fault.Kind.NEEDS_A_HELD_ONE,
-                                plan.name(entry.getKey()) + " " + why,
-                                Writer.whole(entry.getKey(), plan))));
+        Stream<Fault> ofRemoteInputs = inputsByTransaction().entrySet().stream()
+                .flatMap(
+                        entry -> why(entry.getKey(), entry.getValue()).stream().map(why -> fault(entry.getKey(), why)));
         Stream<Fault> ofRowsLetThrough = reading.shown()
                 .inputs()
                 .filter(this::isRead)
                 .flatMap(input -> reading.strictAuthor(input).stream())
                 .filter(this::isBehindAStrictHold)
-                .map(txn -> new Fault(
-                        Fault.Kind.NEEDS_A_HELD_ONE, plan.name(txn) + " " + OUT_OF_ORDER, Writer.whole(txn, plan)));
-        return Stream.concat(ofRowsLetThrough, ofOwnInputs).limit(1).toList();
+                .map(txn -> fault(txn, OUT_OF_ORDER));
+        Stream<Fault> ofOwnUpdates = reading.shown()
+                .inputs()
+                .filter(input -> input.kind() == State.EDIT && input.tau().origin() == plan.self && isRead(input))
+                .filter(input -> input.body().birth().origin() == plan.self
+                        && reading.isHeld(input.body().birth()))
+                .map(input -> fault(input.tau().txn(), "updates a row that a held own one has inserted"));
+        return Streams.concat(ofRowsLetThrough, ofOwnUpdates, ofRemoteInputs)
+                .limit(1)
+                .toList();
     }
 
     /** Whether an earlier transaction of its origin is held, and the peer asks for that origin's order. */
@@ -75,6 +80,11 @@ record Followers(Reading reading) {
                 .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input))
                 .filter(this::isRead)
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
+    }
+
+    private Fault fault(Tau txn, String why) {
+        Plan plan = reading.plan();
+        return new Fault(Fault.Kind.NEEDS_A_HELD_ONE, plan.name(txn) + " " + why, Writer.whole(txn, plan));
     }
 
     private boolean isRead(Input input) {

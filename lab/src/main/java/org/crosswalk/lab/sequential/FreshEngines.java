@@ -11,7 +11,6 @@ import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
-import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.network.Network;
 import org.crosswalk.value.Tau;
 
@@ -31,11 +30,7 @@ public final class FreshEngines {
     /** They have run nothing yet. */
     public FreshEngines(Log log, Redefinition redefinition) {
         this.redefinition = redefinition;
-        Cluster cluster = log.cluster();
-        bench = new Bench(
-                log.editions().getFirst(),
-                cluster.networkKey(),
-                name -> cluster.host(name).peerKey());
+        bench = new Bench(log.editions().getFirst(), log.cluster().networkKey(), log::peerKey);
     }
 
     /** Runs the rest of a log, which the sequential run has been through. */

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.sequential;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -7,8 +8,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
@@ -31,6 +34,16 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
                         Space.LOG.key(),
                         (key, entry) -> entries.put(Decoder.ofKey(key).tau(), entry));
         return entries;
+    }
+
+    /** Those of a peer's that change nothing there, as the one with which it takes an edition. */
+    public static Set<Tau> withoutEdits(Host host, Cluster cluster) {
+        Plan plan = new Plan(host.network(), host.name(), cluster.networkKey(), host.peerKey());
+        return Maps.filterEntries(
+                        on(host.disk()),
+                        entry -> Change.readLogged(plan, entry.getKey(), entry.getValue())
+                                .isEmpty())
+                .keySet();
     }
 
     /** Those of other peers that are deposited on a disk. */
@@ -63,6 +76,15 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
     }
 
     Plan plan(Network edition, String peer) {
-        return new Plan(edition, peer, cluster.networkKey(), cluster.host(peer).peerKey());
+        return new Plan(edition, peer, cluster.networkKey(), peerKey(peer));
+    }
+
+    /** A peer that an edition names may never have been started. */
+    byte[] peerKey(String peer) {
+        return cluster.hosts().stream()
+                .filter(host -> host.name().equals(peer))
+                .map(Host::peerKey)
+                .findFirst()
+                .orElse(new byte[32]);
     }
 }

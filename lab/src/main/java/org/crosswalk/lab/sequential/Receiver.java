@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
@@ -99,18 +101,23 @@ public final class Receiver {
         return heard;
     }
 
-    /** The end of a match that this peer was never told of changes nothing. */
+    /** The end of a match that this peer was never told of changes nothing. Nor is it told of one that only takes the place of that. */
     private void count(List<Input> ofOneMember, List<Input> heard) {
         Input any = ofOneMember.getFirst();
         Multiset<Object> saying = matches.computeIfAbsent(any.source(), _ -> HashMultiset.create());
         int before = saying.size();
-        for (Input input : ofOneMember) {
-            if (input.kind() == State.END) {
-                saying.remove(input.match());
-            } else {
-                saying.add(requireNonNull(input.match()));
+        Map<Boolean, List<Object>> byEnding = ofOneMember.stream()
+                .collect(Collectors.partitioningBy(
+                        input -> input.kind() == State.END, Collectors.mapping(Input::match, Collectors.toList())));
+        Iterator<Object> started = requireNonNull(byEnding.get(false)).iterator();
+        for (Object ended : requireNonNull(byEnding.get(true))) {
+            boolean wasKnown = saying.remove(ended);
+            if (started.hasNext()) {
+                Object heir = started.next();
+                saying.add(heir, wasKnown ? 1 : 0);
             }
         }
+        started.forEachRemaining(saying::add);
         Tau member = any.body().member();
         int kind = State.kindOfCount(
                 before,

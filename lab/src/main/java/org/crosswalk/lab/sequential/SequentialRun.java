@@ -73,9 +73,10 @@ public final class SequentialRun {
         });
     }
 
-    /** Whether the log has all that has been run, and nothing else that is as early. */
+    /** Whether the log has all that has been run, and nothing else that is as early, and no further edition. */
     public boolean isBeginningOf(Log log) {
-        return done.isEmpty() || stamps(log).headSet(done.last(), true).equals(done);
+        return log.editions().size() == editions.size() + 1
+                && (done.isEmpty() || stamps(log).headSet(done.last(), true).equals(done));
     }
 
     /** Runs the rest of such a log. */

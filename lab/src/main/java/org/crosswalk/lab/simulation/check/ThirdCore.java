@@ -23,8 +23,9 @@ public final class ThirdCore implements Insides, Checker {
 
     @Override
     public List<Logged> log(Host host) {
+        Set<Tau> unasked = host.network().edition() == null ? Set.of() : Log.withoutEdits(host, scene.cluster());
         return Log.on(host.disk()).keySet().stream()
-                .map(stamp -> new Logged(host.name() + ":" + stamp.clock(), true))
+                .map(stamp -> new Logged(host.name() + ":" + stamp.clock(), !unasked.contains(stamp)))
                 .toList();
     }
 
@@ -40,7 +41,7 @@ public final class ThirdCore implements Insides, Checker {
 
     @Override
     public void settled(long workMs) {
-        Log log = Log.of(scene.network(), scene.cluster());
+        Log log = Log.of(scene.hosts().getFirst().network(), scene.cluster());
         if (expected != null) {
             steps.follow(expected, log);
         }
