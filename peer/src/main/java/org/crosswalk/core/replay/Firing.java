@@ -107,18 +107,12 @@ public final class Firing {
     private void runReaders(Run run, long until) {
         Map.Entry<Long, Cause> slot = slots.firstEntry();
         int limit = (int) Math.max(until - replay.steps, LEAST_PAGE);
-        List<Key> page = replay.readers.page(slot.getKey(), lastDone, limit);
+        List<Key> page = replay.readers.page(slot.getKey(), slot.getValue().tables, lastDone, limit);
         for (Key speaker : page) {
             if (replay.steps >= until) {
                 return;
-            } else if ((slot.getValue().tables
-                                    >>> Decoder.ofKey(speaker.bytes()).integer()
-                            & 1)
-                    != 0) {
-                run.rerun(speaker, slot.getValue());
-            } else {
-                replay.steps++;
             }
+            run.rerun(speaker, slot.getValue());
             lastDone = speaker;
         }
         if (page.size() < limit) {

@@ -1,7 +1,9 @@
 package org.crosswalk.core.replay;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.core.storage.Space;
@@ -22,6 +24,9 @@ final class Readers {
     private static final int QUESTION = 0;
     private static final int LOCAL = 1;
     private static final int REMOTE = 2;
+
+    /** No encoded value begins with it. */
+    private static final int BEYOND_VALUES = 0xff;
 
     private static final int HEAD_BYTES = 10;
 
@@ -75,14 +80,34 @@ final class Readers {
         questions.forEach(question -> wake(question, local, remote));
     }
 
-    /** Up to so many remote speakers of a slot, after the given one. */
-    List<Key> page(long slot, @Nullable Key after, int limit) {
+    /**
+     * Up to so many remote speakers of a slot, after the given one. Those of other tables are passed over without being read.
+     *
+     * @param tables a bit for each table, by its index modulo 64
+     */
+    List<Key> page(long slot, long tables, @Nullable Key after, int limit) {
         List<Key> speakers = new ArrayList<>();
-        Encoder first = prefix(slot).octet(REMOTE);
-        batch.scan(
-                prefix(slot).octet(REMOTE),
-                after == null ? first : first.raw(after.bytes()).octet(0),
-                (key, _) -> speakers.add(speaker(key)) && speakers.size() < limit);
+        Encoder all = prefix(slot).octet(REMOTE);
+        Deque<Encoder> starts = new ArrayDeque<>();
+        starts.add(
+                after == null
+                        ? all
+                        : prefix(slot).octet(REMOTE).raw(after.bytes()).octet(0));
+        while (!starts.isEmpty()) {
+            batch.scan(all, starts.remove(), (key, _) -> {
+                Key speaker = speaker(key);
+                int table = Decoder.ofKey(speaker.bytes()).integer();
+                if ((tables >>> table & 1) == 0) {
+                    starts.add(prefix(slot)
+                            .octet(REMOTE)
+                            .raw(Space.ROW.key().number(table).toBytes())
+                            .octet(BEYOND_VALUES));
+                    return false;
+                }
+                speakers.add(speaker);
+                return speakers.size() < limit;
+            });
+        }
         return speakers;
     }
 

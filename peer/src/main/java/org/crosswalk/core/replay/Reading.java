@@ -91,7 +91,7 @@ final class Reading {
         public State state(Rel rel, List<Value> key) {
             Row row = item(rel, key);
             if (row != speaker && !covered.contains(row)) {
-                rows.noteLookUp(rel.byKey);
+                rows.occurrences.noteLookUp(rel.byKey);
                 note(row.id.hash());
             }
             return read(row);
@@ -126,7 +126,7 @@ final class Reading {
         @Override
         public List<List<Value>> find(Rel.Access access, List<Value> values) {
             Key entry = Rows.entry(access, values);
-            rows.noteLookUp(access);
+            rows.occurrences.noteLookUp(access);
             note(entry.hash());
             List<List<Value>> keys = new ArrayList<>();
             for (Row row : rows.listed(access, values, this::read)) {

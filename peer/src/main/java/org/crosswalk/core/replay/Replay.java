@@ -152,7 +152,7 @@ public final class Replay {
                 local.wake(row.id, from, edit);
             }
             for (Rel.Access access : row.rel.accesses) {
-                for (List<Value> values : access.isWatched && rows.isLookedUp(access)
+                for (List<Value> values : access.isWatched && rows.occurrences.isLookedUp(access)
                         ? access.entries(row.key, state)
                         : List.<List<Value>>of()) {
                     slots.add(Rows.entry(access, values).hash());
@@ -162,7 +162,7 @@ public final class Replay {
         if (row.rel.speaksAbroad) {
             remote.wake(row.id, from, edit);
         }
-        if (rows.isLookedUp(row.rel.byKey)) {
+        if (rows.occurrences.isLookedUp(row.rel.byKey)) {
             slots.add(row.id.hash());
         }
         slots.forEach(slot -> readers.wake(
@@ -174,7 +174,7 @@ public final class Replay {
     private Row put(Change change, Filing filing) {
         Row row = rows.get(change.rel, plan.open(change.row));
         if (change.body.is(Claim.MOVED)) {
-            rows.noteMove(row.rel);
+            rows.occurrences.noteMove(row.rel);
         }
         if (change.kind != Change.COUNT) {
             rows.reach(row, change.tau);

@@ -202,8 +202,10 @@ public final class Row {
         isFolded = false;
     }
 
-    /** The moments up to the checkpoint are no longer in hand. */
-    void dropArchived() {
+    /** So many events, and the moments up to the checkpoint, are no longer in hand. */
+    void dropArchived(int count) {
+        events.subList(0, count).clear();
+        events.trimToSize();
         moments.subList(0, firstAfter(baseTau)).clear();
         moments.trimToSize();
     }

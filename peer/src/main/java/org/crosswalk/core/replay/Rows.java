@@ -1,19 +1,15 @@
 package org.crosswalk.core.replay;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
@@ -33,15 +29,10 @@ public final class Rows {
         boolean shows(Event event);
     }
 
+    /** The most rows of an entry that is remembered. */
     private static final int SMALL = 16;
+    /** Stands for a new row until the turn ends, so that scans find it. */
     private static final byte[] BLANK = {0};
-
-    // What has ever happened to a kind of item is kept in bits of counters, which spare most looks for what is not
-    // there.
-    private static final int SPELLINGS = 0;
-    private static final int LISTED = 1;
-    private static final int LOOKED_UP = 2;
-    private static final int MOVED = 3;
 
     public final Batch batch;
 
@@ -50,11 +41,13 @@ public final class Rows {
     /** Whether some reader may not see a transaction yet. */
     public Predicate<Tau> isUnsettled = _ -> false;
 
+    final Occurrences occurrences;
+
     private final Plan plan;
     private final Limits limits;
     private final LinkedHashMap<Key, Row> cache = new LinkedHashMap<>(1024, 0.75f, true);
     private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
-    private final long[][] happened;
+    private final Archive archive;
     private final List<Row> dirty = new ArrayList<>();
     /** The dirty rows that a scan may not find yet. */
     private final List<Row> unwritten = new ArrayList<>();
@@ -63,61 +56,21 @@ public final class Rows {
         this.limits = limits;
         this.plan = plan;
         this.batch = batch;
-        happened = plan.rels.stream()
-                .map(rel -> IntStream.rangeClosed(0, MOVED)
-                        .mapToLong(what -> batch.counter(counter(rel, what)))
-                        .toArray())
-                .toArray(long[][]::new);
-    }
-
-    private static String counter(Rel rel, int what) {
-        return "happened " + rel.index + " " + what;
-    }
-
-    private boolean hasHappened(Rel rel, int what, int bit) {
-        return (happened[rel.index][what] >>> bit & 1) != 0;
-    }
-
-    private void note(Rel rel, int what, int bit) {
-        if (!hasHappened(rel, what, bit)) {
-            happened[rel.index][what] = batch.count(counter(rel, what), 1L << bit);
-            batch.onUndo(() -> happened[rel.index][what] &= ~(1L << bit));
-        }
-    }
-
-    /** Which of a key's values are codes, and which are other placeholders. */
-    private static int spelling(List<Value> key) {
-        int pattern = 0;
-        for (int i = 0; i < key.size(); i++) {
-            pattern = pattern * 3 + (key.get(i).isReal() ? 0 : Unknown.CODE.is(key.get(i)) ? 1 : 2);
-        }
-        return pattern;
+        occurrences = new Occurrences(plan, batch);
+        archive = new Archive(batch, limits.eventsPerSegment());
     }
 
     /** False if no key like this one was ever stored. */
     public boolean mayHave(Rel rel, List<Value> key) {
-        return hasHappened(rel, SPELLINGS, spelling(key));
+        return occurrences.hasSpelling(rel, key);
     }
 
     public boolean isEmpty(Rel.Access access) {
-        return access.number() >= 0 && !hasHappened(access.rel(), LISTED, access.number());
-    }
-
-    /** Whether any speaker has read by this access. All prefixes of the key count as one. */
-    boolean isLookedUp(Rel.Access access) {
-        return hasHappened(access.rel(), LOOKED_UP, access.isKey() ? 0 : access.number() + 2);
-    }
-
-    void noteLookUp(Rel.Access access) {
-        note(access.rel(), LOOKED_UP, access.isKey() ? 0 : access.number() + 2);
+        return access.number() >= 0 && !occurrences.isListed(access);
     }
 
     public boolean hasMoves(Rel rel) {
-        return hasHappened(rel, MOVED, 0);
-    }
-
-    void noteMove(Rel rel) {
-        note(rel, MOVED, 0);
+        return occurrences.hasMoves(rel);
     }
 
     /** Lists an item under the earlier transactions with which one of its events is held. */
@@ -225,40 +178,40 @@ public final class Rows {
         };
     }
 
-    List<Row> find(Rel.Access access, Key asked, @Nullable Key after, int limit) {
-        List<Row> rows = new ArrayList<>(4);
-        List<Key> known = isEmpty(access)
-                ? List.of()
-                : after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0)
-                        ? found.get(asked)
-                        : null;
-        if (known != null) {
-            for (int i = 0; i < known.size(); i++) {
-                rows.add(get(known.get(i)));
-            }
+    /** Short entries that were read whole are remembered. */
+    private List<Row> find(Rel.Access access, Key entry, @Nullable Key after, int limit) {
+        boolean isWhole = after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0);
+        if (isWhole && found.get(entry) instanceof List<Key> known) {
+            List<Row> rows = new ArrayList<>(known.size());
+            known.forEach(id -> rows.add(get(id)));
             return rows;
         }
-        Encoder prefix = new Encoder().raw(asked.bytes());
+        List<Row> rows = scan(access.number() >= 0, entry, after, limit);
+        if (isWhole && rows.size() <= SMALL) {
+            List<Key> ids = new ArrayList<>(rows.size());
+            rows.forEach(row -> ids.add(row.id));
+            found.put(entry, ids);
+        }
+        return rows;
+    }
+
+    /** An index has the rows' keys after the entry. Otherwise the entry is a prefix of those keys. */
+    private List<Row> scan(boolean isIndex, Key entry, @Nullable Key after, int limit) {
+        List<Row> rows = new ArrayList<>(4);
+        Encoder prefix = new Encoder().raw(entry.bytes());
         Encoder first = after == null
                 ? prefix
                 : new Encoder()
-                        .raw(access.number() < 0 ? Batch.NOTHING : asked.bytes())
+                        .raw(isIndex ? entry.bytes() : Batch.NOTHING)
                         .raw(after.bytes())
                         .octet(0);
         batch.scan(prefix, first, (key, value) -> {
             rows.add(
-                    access.number() < 0
-                            ? get(new Key(key), value)
-                            : get(new Key(Arrays.copyOfRange(key, asked.bytes().length, key.length))));
+                    isIndex
+                            ? get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))
+                            : get(new Key(key), value));
             return rows.size() < limit;
         });
-        if (after == null && rows.size() <= SMALL && limit > SMALL) {
-            List<Key> ids = new ArrayList<>(rows.size());
-            for (Row row : rows) {
-                ids.add(row.id);
-            }
-            found.put(asked, ids);
-        }
         return rows;
     }
 
@@ -271,18 +224,10 @@ public final class Rows {
 
     /** Brings back the archived events from this tau on, and says whether there were any. */
     public boolean reach(Row row, Tau tau) {
-        int before = row.segments;
-        while (row.segments > 0 && row.baseTau.isAtLeast(tau)) {
-            row.read(requireNonNull(batch.get(segment(row, row.segments - 1))));
-            row.isUnpacked = true;
-        }
-        return row.segments != before;
+        return archive.bringBack(row, tau);
     }
 
-    private static Encoder segment(Row row, int number) {
-        return Space.ARCHIVE.key().raw(row.id.bytes()).number(number);
-    }
-
+    /** To be written at the end of the turn. A new row is listed under the values of its key. */
     public void changed(Row row) {
         if (!row.isDirty) {
             row.isDirty = true;
@@ -291,7 +236,7 @@ public final class Rows {
         if (!row.isStored) {
             row.isStored = true;
             unwritten.add(row);
-            note(row.rel, SPELLINGS, spelling(row.key));
+            occurrences.noteSpelling(row.rel, row.key);
             for (Rel.Access access : row.rel.accesses) {
                 if (access.entryOf(row.key) instanceof List<Value> values) {
                     index(row, access, values);
@@ -306,7 +251,7 @@ public final class Rows {
         if (access.number() < 0) {
             batch.put(row.id.bytes(), BLANK);
         } else {
-            note(row.rel, LISTED, access.number());
+            occurrences.noteListed(access);
             batch.put(new Encoder().raw(entry.bytes()).raw(row.id.bytes()), Batch.NOTHING);
         }
     }
@@ -358,13 +303,8 @@ public final class Rows {
     /** Writes each changed row once. */
     public void flush() {
         for (Row row : dirty) {
-            for (int i = row.events.size() - 1; i >= 0; i--) {
-                Event event = row.events.get(i);
-                if (event.died != 0 && !hiding.isPending(event.died)) {
-                    row.events.remove(i);
-                }
-            }
-            archive(row);
+            row.events.removeIf(event -> event.died != 0 && !hiding.isPending(event.died));
+            archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
                 batch.put(row.id.bytes(), row.write(0, row.events.size()));
             }
@@ -382,37 +322,6 @@ public final class Rows {
         }
         while (found.size() > limits.cachedRows() / 4) {
             found.pollFirstEntry();
-        }
-    }
-
-    /** Hidden events are archived too, and left out of the readers' checkpoint. Whoever uncovers one brings it back. */
-    private void archive(Row row) {
-        int segment = limits.eventsPerSegment();
-        int from = 0;
-        for (int end = 1; end < row.events.size() && row.events.size() - from > segment + segment / 2; end++) {
-            Event last = row.events.get(end - 1);
-            if (last.anti || last.died != 0 || (row.events.size() < 4 * segment && hiding.isPending(last.born))) {
-                break;
-            } else if (end - from < segment || row.events.get(end).tau.equals(last.tau)) {
-                continue;
-            }
-            batch.put(segment(row, row.segments), row.write(from, end));
-            row.segments++;
-            boolean isPlain = row.shownBase == row.base
-                    && row.events.subList(from, end).stream().allMatch(hiding::shows);
-            row.base = row.stateAt(last.tau);
-            row.baseTau = last.tau;
-            for (; from < end; from++) {
-                Event event = row.events.get(from);
-                row.shownBase = isPlain
-                        ? row.base
-                        : hiding.shows(event) ? event.appliedTo(row.shownBase, row.rel) : row.shownBase;
-            }
-        }
-        if (from > 0) {
-            row.events.subList(0, from).clear();
-            row.events.trimToSize();
-            row.dropArchived();
         }
     }
 }

@@ -1,0 +1,96 @@
+package org.crosswalk.core.replay;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Value;
+
+/**
+ * What has ever happened to each kind of item, in a few stored bits. They spare most looks for what is not there. Two things can share a
+ * bit, so "no" is certain and "yes" is not.
+ */
+final class Occurrences {
+    private static final int SPELLINGS = 0;
+    private static final int LISTED = 1;
+    private static final int LOOKED_UP = 2;
+    private static final int MOVED = 3;
+
+    private final Batch batch;
+    /** By kind of item, and by one of the numbers above. */
+    private final long[][] bits;
+
+    Occurrences(Plan plan, Batch batch) {
+        this.batch = batch;
+        bits = plan.rels.stream()
+                .map(rel -> IntStream.rangeClosed(0, MOVED)
+                        .mapToLong(what -> batch.counter(counter(rel, what)))
+                        .toArray())
+                .toArray(long[][]::new);
+    }
+
+    /** Whether a key with placeholders of the same kinds in the same places has been stored. */
+    boolean hasSpelling(Rel rel, List<Value> key) {
+        return has(rel, SPELLINGS, spelling(key));
+    }
+
+    void noteSpelling(Rel rel, List<Value> key) {
+        note(rel, SPELLINGS, spelling(key));
+    }
+
+    /** Whether an index has had an entry. */
+    boolean isListed(Rel.Access index) {
+        return has(index.rel(), LISTED, index.number());
+    }
+
+    void noteListed(Rel.Access index) {
+        note(index.rel(), LISTED, index.number());
+    }
+
+    /** Whether a speaker has read by this access. All prefixes of the key count as one. */
+    boolean isLookedUp(Rel.Access access) {
+        return has(access.rel(), LOOKED_UP, bitOf(access));
+    }
+
+    void noteLookUp(Rel.Access access) {
+        note(access.rel(), LOOKED_UP, bitOf(access));
+    }
+
+    /** Whether a row has come from another key. */
+    boolean hasMoves(Rel rel) {
+        return has(rel, MOVED, 0);
+    }
+
+    void noteMove(Rel rel) {
+        note(rel, MOVED, 0);
+    }
+
+    private static int bitOf(Rel.Access access) {
+        return access.isKey() ? 0 : access.number() + 2;
+    }
+
+    private static int spelling(List<Value> key) {
+        int pattern = 0;
+        for (int i = 0; i < key.size(); i++) {
+            pattern = pattern * 3 + (key.get(i).isReal() ? 0 : Unknown.CODE.is(key.get(i)) ? 1 : 2);
+        }
+        return pattern;
+    }
+
+    private boolean has(Rel rel, int what, int bit) {
+        return (bits[rel.index][what] >>> bit & 1) != 0;
+    }
+
+    private void note(Rel rel, int what, int bit) {
+        if (!has(rel, what, bit)) {
+            bits[rel.index][what] = batch.count(counter(rel, what), 1L << bit);
+            batch.onUndo(() -> bits[rel.index][what] &= ~(1L << bit));
+        }
+    }
+
+    private static String counter(Rel rel, int what) {
+        return "happened " + rel.index + " " + what;
+    }
+}
