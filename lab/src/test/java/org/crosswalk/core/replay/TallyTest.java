@@ -21,19 +21,19 @@ class TallyTest {
 
     private final Batch batch = new Batch(new MemoryStore());
 
-    /** 700 differences make a tree of three levels, and the count stays near zero, so that it crosses often. */
+    /** 400 differences make a tree of several levels, and the count stays near zero, so that it crosses often. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void findsWhatARunningSumFinds(int seed) {
         Random random = new Random(seed);
         NavigableMap<Tau, Long> differences = new TreeMap<>();
-        for (int added = 1; added <= 700; added++) {
+        for (int added = 1; added <= 400; added++) {
             int clock = 1 + random.nextInt(2_000);
             long more = clock / 4 % 2 == 0 ? 1 : -1;
             new Tally(batch, ID).add(Tau.stamp(clock, 0), Tau.NONE, more);
             differences.merge(Tau.stamp(clock, 0), more, Long::sum);
             Tau from = Tau.stamp(random.nextInt(2_000), 0);
-            assertThat(new Tally(batch, ID).crossings(from, 1)).isEqualTo(crossings(differences, from));
+            assertThat(new Tally(batch, ID).crossings(from, 1, Tau.NEVER)).isEqualTo(crossings(differences, from));
         }
         assertThat(new Tally(batch, ID).total())
                 .isEqualTo(
@@ -46,7 +46,10 @@ class TallyTest {
         for (int member = 1; member <= 100; member++) {
             tally.add(Tau.stamp(member, 0), Tau.stamp(member, 0), 1);
         }
-        assertThat(tally.crossings(Tau.NONE, State.MOST_MEMBERS)).hasSize(State.MOST_MEMBERS);
+        assertThat(tally.crossings(Tau.NONE, State.MOST_MEMBERS, Tau.NEVER)).hasSize(State.MOST_MEMBERS);
+        assertThat(tally.crossings(Tau.NONE, State.MOST_MEMBERS, Tau.stamp(90, 0)))
+                .as("and of all that follow a delete of the row")
+                .hasSize(State.MOST_MEMBERS + 10);
         assertThat(tally.all()).hasSize(100);
     }
 

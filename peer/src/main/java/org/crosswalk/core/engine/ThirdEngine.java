@@ -12,14 +12,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
-import org.crosswalk.core.edit.Sheet;
-import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.recovery.Wipe;
-import org.crosswalk.core.replay.Key;
-import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.engine.Conflicts;
@@ -349,35 +343,10 @@ public final class ThirdEngine implements Engine {
         core.steps.forget(upTo);
     }
 
-    /** Rows are paged in the order of the keys that they are stored under. */
-    private List<Value> storedKey(Rel rel, List<Value> shownKey) {
-        Tables shown = core.visibility.tables();
-        return shown.row(rel, shownKey) instanceof Image row
-                ? row.parts().getFirst().key()
-                : shown.ghosts(rel, shownKey).stream()
-                        .map(Image.Piece::key)
-                        .findFirst()
-                        .orElse(shownKey);
-    }
-
     @Override
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
-        Rel rel = plan.rel(table.name());
-        List<Step.Change> found = new ArrayList<>();
-        Key after = afterKey == null ? null : core.rows.get(rel, storedKey(rel, afterKey)).id;
-        while (!core.meta.isRecovering && found.size() < limit) {
-            List<Row> page = core.rows.page(rel, after, 256);
-            if (page.isEmpty()) {
-                break;
-            }
-            for (Row row : page) {
-                if (found.size() < limit && core.visibility.view(row) instanceof Value[] shown) {
-                    found.add(new Step.Change(table, Sheet.pick(shown, rel.key), List.of(shown)));
-                }
-            }
-            after = page.getLast().id;
-            core.rows.trim();
-        }
-        return found;
+        return core.meta.isRecovering
+                ? List.of()
+                : new VisiblePages(core.rows, core.visibility).page(plan.rel(table.name()), afterKey, limit);
     }
 }

@@ -16,6 +16,16 @@ public final class Row {
     /** The state from a tau on. The timeline is folded from the events, and never stored. */
     record Moment(Tau tau, State state) {}
 
+    /**
+     * What a round has changed.
+     *
+     * @param had the state before its first change, and those that followed until now
+     * @param has those that follow now
+     * @param firstNews when a rule can first tell a difference, if ever
+     * @param concerned the tables whose remote speakers can, as {@link Rel#concerned} gives them
+     */
+    record Review(List<State> had, List<State> has, Tau firstNews, long concerned) {}
+
     public final Key id;
     public final Rel rel;
     public final List<Value> key;
@@ -36,9 +46,6 @@ public final class Row {
     public Value @Nullable [] shown;
     public boolean isShownKnown;
     public @Nullable Object touch;
-
-    /** After a review: the tables whose remote speakers can tell, as {@link Rel#concerned} gives them. */
-    long concerned;
 
     boolean isStored;
     boolean isDirty;
@@ -143,6 +150,7 @@ public final class Row {
         events.add(at, event);
     }
 
+    /** Sets aside the moments from a tau on, for the review. */
     private void cutAt(Tau tau) {
         if (tau.isBefore(changedFrom) && (changedFrom.equals(Tau.NEVER) || moments.isEmpty())) {
             fold();
@@ -159,13 +167,15 @@ public final class Row {
         isFolded = false;
     }
 
-    /** Ends a round. Gives the states that it had and has from its first change on, and returns when a rule can first tell a difference. */
-    Tau review(List<State> had, List<State> has) {
+    /** Ends a round of an application. */
+    Review review() {
+        List<State> had = new ArrayList<>(2);
+        List<State> has = new ArrayList<>(2);
         State was = stateAt(changedFrom.previous());
         State is = was;
         had.add(was);
         Tau first = Tau.NEVER;
-        concerned = 0;
+        long concerned = 0;
         for (int old = 0, now = firstAfter(changedFrom.previous()); old < replaced.size() || now < moments.size(); ) {
             Tau tau = Tau.min(
                     old < replaced.size() ? replaced.get(old).tau : Tau.NEVER,
@@ -183,9 +193,10 @@ public final class Row {
         }
         changedFrom = Tau.NEVER;
         replaced = List.of();
-        return first;
+        return new Review(had, has, first, concerned);
     }
 
+    /** Takes back all that was filed after this serial. */
     void undo(long serial) {
         events.removeIf(event -> event.born > serial);
         events.forEach(event -> event.died = event.died > serial ? 0 : event.died);
@@ -197,7 +208,7 @@ public final class Row {
         forget();
     }
 
-    void forget() {
+    private void forget() {
         moments.clear();
         isFolded = false;
     }

@@ -1,0 +1,58 @@
+package org.crosswalk.core.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.edit.Sheet;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the rows that readers see, for rebuilding a copy of a table. It is used between turns. */
+final class VisiblePages {
+    private static final int ITEMS_AT_ONCE = 256;
+
+    private final Rows rows;
+    private final Visibility visibility;
+
+    VisiblePages(Rows rows, Visibility visibility) {
+        this.rows = rows;
+        this.visibility = visibility;
+    }
+
+    List<Step.Change> page(Rel rel, @Nullable List<Value> afterKey, int limit) {
+        List<Step.Change> found = new ArrayList<>();
+        Key after = afterKey == null ? null : rows.get(rel, storedKey(rel, afterKey)).id;
+        while (found.size() < limit) {
+            List<Row> page = rows.page(rel, after, ITEMS_AT_ONCE);
+            if (page.isEmpty()) {
+                break;
+            }
+            for (Row row : page) {
+                if (found.size() < limit && visibility.view(row) instanceof Value[] shown) {
+                    found.add(new Step.Change(rel.table, Sheet.pick(shown, rel.key), List.of(shown)));
+                }
+            }
+            after = page.getLast().id;
+            rows.trim();
+        }
+        return found;
+    }
+
+    /** Rows are paged in the order of the keys that they are stored under. */
+    private List<Value> storedKey(Rel rel, List<Value> shownKey) {
+        Tables shown = visibility.tables();
+        return shown.row(rel, shownKey) instanceof Image row
+                ? row.parts().getFirst().key()
+                : shown.ghosts(rel, shownKey).stream()
+                        .map(Image.Piece::key)
+                        .findFirst()
+                        .orElse(shownKey);
+    }
+}
