@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.value.Call;
 import org.crosswalk.value.Expression;
@@ -111,7 +112,7 @@ public final class Coverage {
                         : leaf);
     }
 
-    /** The row must keep its key. Another column may be computed in a new way, as long as it reads all that it read. */
+    /** The row must keep its key. Another column may be computed in a new way. */
     private boolean isGiven(Mapping.Atom atom) {
         List<Mapping.Term> real =
                 atom.terms().stream().filter(term -> !isInvented(term.value())).toList();
@@ -125,9 +126,31 @@ public final class Coverage {
                 && real.stream()
                         .allMatch(term -> same.stream()
                                 .map(head -> head.terms().get(term.column()))
-                                .anyMatch(value -> value != null
-                                        && value.slots()
-                                                .containsAll(term.value().slots())));
+                                .anyMatch(value -> value != null && keeps(value, term.value())));
+    }
+
+    /** The new formula reads all that the old one did, and has no further way to come out as NULL. A constant was entered by nobody. */
+    private boolean keeps(Expression now, Expression before) {
+        return before.slots().isEmpty()
+                || now.equals(before)
+                || (now.slots().containsAll(before.slots())
+                        && now.slots().stream().allMatch(slot -> before.slots().contains(slot) || isNeverNull(slot))
+                        && !hasNull(now));
+    }
+
+    private boolean isNeverNull(int slot) {
+        return IntStream.range(0, cells.size()).anyMatch(place -> {
+            int column = cells.get(place).indexOf(new Expression.Variable(slot));
+            return column >= 0
+                    && old.body().get(place).table().columns().get(column).notNull();
+        });
+    }
+
+    /** A CASE without ELSE has one too. */
+    private static boolean hasNull(Expression formula) {
+        Expression unknown = new Expression.Literal(Value.NULL);
+        return !formula.equals(
+                Implication.replaceLeaves(formula, leaf -> leaf.equals(unknown) ? new Expression.Variable(0) : leaf));
     }
 
     private boolean isInvented(Expression value) {

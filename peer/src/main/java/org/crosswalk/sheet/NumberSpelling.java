@@ -20,7 +20,9 @@ final class NumberSpelling {
             return null;
         }
         Matcher parts = (mark == DecimalMark.POINT ? WITH_POINT : WITH_COMMA).matcher(text);
-        if (!parts.matches()) {
+        // Nobody sets thousands apart before an exponent, so the sign there is the other decimal mark.
+        if (!parts.matches()
+                || (parts.group("gap") != null && !parts.group("exponent").isEmpty())) {
             return null;
         }
         StringBuilder plain = new StringBuilder(parts.group("minus") == null ? "0" : "-0");

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class DatesAndOffsetsTest {
     @Test
-    void aDateEqualsItsLocalMidnightAndATimestampItsMoment(@TempDir Path original, @TempDir Path scratch)
+    void aTextIsItsDayBesideADateAndItsMomentBesideATimestamp(@TempDir Path original, @TempDir Path scratch)
             throws Exception {
         new TestNetwork(original).peer("north", "api = \"127.0.0.1:7001\"");
         Map<String, Boolean> conditions = Map.ofEntries(
@@ -20,7 +20,10 @@ class DatesAndOffsetsTest {
                 Map.entry("'2001-03-04 00:00-0800' = day", true),
                 Map.entry("day = '2001-03-03T23:00:00-01:00'", false),
                 Map.entry("day <> '2001-03-04T00:00:00.000+05:30'", false),
-                Map.entry("day < '2001-03-04T00:30:00+01'", true),
+                Map.entry("day < '2001-03-04T00:30:00+01'", false),
+                Map.entry("day = '2001-03-04T00:30:00+01:00'", true),
+                Map.entry("day >= '2001-03-04T10:00Z'", true),
+                Map.entry("day < TIMESTAMP '2001-03-04T10:00Z'", true),
                 Map.entry("day BETWEEN '2001-03-04T00:00:00-05:00' AND '2001-03-04T00:00:00+05:00'", true),
                 Map.entry("day IN ('2001-03-05T10:00:00Z', '2001-03-04T00:00:00+01:00')", true),
                 Map.entry("'2001-03-04T00:00:00+01:00' IN (SELECT day FROM exam)", true),

@@ -69,6 +69,19 @@ class RemovalsTest {
         assertThat(removals(EXAMS, "mapping m: " + rule + ".")).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CASE WHEN g > 8 THEN g END           | 1
+            CASE WHEN g > 8 THEN NULL ELSE g END | 1
+            g + s                                | 1
+            CASE WHEN g > 8 THEN 8 ELSE g END    | 0
+            g + i                                | 0
+            """)
+    void aNewFormulaMayNotTurnAValueIntoNull(String formula, int causes) {
+        String rule = "mapping m: a.exam(id: i, student: s, grade: g) -> b.exam(id: i, grade: %s).";
+        assertThat(removals(rule.formatted("g"), rule.formatted(formula))).hasSize(causes);
+    }
+
     @Test
     void aMappingMayGoIfOthersGiveAllThatItGave() {
         assertThat(removals(EXAMS, "")).containsExactly("mapping m is removed");

@@ -75,6 +75,10 @@ class SheetTest {
                 CLEAN.replace("8.5", "8.5E+00").replace("1001", "1.001E+03"),
                 CLEAN.replace(',', ';').replace("8.5", "8,500000e+000"),
                 CLEAN.replace("8.5", "85E-01"),
+                CLEAN.replace(',', ';').replace("8.5", "8.500E+00").replace("1002", "1002,0"),
+                CLEAN.replace("8.5", "\"8,500E+00\"").replace("1002", "1002.0"),
+                CLEAN.replace("8.5", "8.500E+00"),
+                CLEAN.replace(',', ';').replace("8.5", "8,500E+00"),
                 CLEAN.replace("1001", "'1001"),
                 CLEAN.replace("1001", "=\"1001\""));
     }

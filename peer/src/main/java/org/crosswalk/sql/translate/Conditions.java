@@ -50,10 +50,9 @@ record Conditions(Expressions expressions, boolean filtering) {
     }
 
     Term compare(List<Term> leftRow, String operator, List<Term> rightRow) {
-        List<List<Term>> rows = Queries.besideDates(List.of(leftRow, rightRow));
-        List<SqlType> types = Queries.commonTypes(rows);
-        List<Term> left = expressions.program().widen(rows.getFirst(), types);
-        List<Term> right = expressions.program().widen(rows.getLast(), types);
+        List<SqlType> types = Queries.commonTypes(List.of(leftRow, rightRow));
+        List<Term> left = expressions.program().widen(leftRow, types);
+        List<Term> right = expressions.program().widen(rightRow, types);
         String plain = row(left) + " " + operator + " " + row(right);
         if (EQUALITIES.contains(operator)) {
             return Term.condition(plain, List.of());
@@ -109,8 +108,7 @@ record Conditions(Expressions expressions, boolean filtering) {
         return compare(subject, is.DISTINCT() == null ? "IS" : "IS NOT", other);
     }
 
-    private Term inQuery(List<Term> given, Relation rows) {
-        List<Term> subject = Queries.besideDates(List.of(given, rows.terms())).getFirst();
+    private Term inQuery(List<Term> subject, Relation rows) {
         List<SqlType> types = Queries.commonTypes(List.of(subject, rows.terms()));
         Program program = expressions.program();
         String query = rows.widened(types, program).sql();
@@ -125,9 +123,8 @@ record Conditions(Expressions expressions, boolean filtering) {
             SqlParser.OperandContext bare = Syntax.bare(item);
             rows.add(bare == null ? List.of(expressions.term(item)) : expressions.row(bare));
         }
-        rows = Queries.besideDates(rows);
         List<SqlType> types = Queries.commonTypes(rows);
-        List<Term> sought = expressions.program().widen(rows.getFirst(), types);
+        List<Term> sought = expressions.program().widen(subject, types);
         StringJoiner list = new StringJoiner(", ");
         List<Term> tests = new ArrayList<>();
         for (List<Term> given : rows.subList(1, rows.size())) {

@@ -5,7 +5,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlLexer;
 import org.crosswalk.sql.syntax.SqlParser;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The constants and type names in a statement. */
 public final class Literals {
-    private static final Pattern OFFSET = Pattern.compile("(:[\\d.]+)[+-][\\d:]+$");
-
     private Literals() {}
 
     /** The value of a literal, which may be a number with a sign, or null for any other operand. */
@@ -61,16 +58,8 @@ public final class Literals {
         return switch (other.kind()) {
             case null -> SqlType.TEXT;
             case INTEGER, DECIMAL -> SqlType.of(number(Values.plain(cast(value, Kind.DECIMAL))));
-            case DATE ->
-                Values.compare(cast(value, Kind.DATE), cast(value, Kind.TIMESTAMP)) == 0 ? other : SqlType.TIMESTAMP;
-            case REAL, TEXT, BOOLEAN, TIMESTAMP -> other;
+            case REAL, TEXT, BOOLEAN, DATE, TIMESTAMP -> other;
         };
-    }
-
-    /** A date belongs to no zone, so beside one a quoted constant is the day and time that are written, whatever its offset. */
-    static Value.Text besideDate(String text) {
-        cast(new Value.Text(text), Kind.TIMESTAMP);
-        return new Value.Text(OFFSET.matcher(text).replaceFirst("$1"));
     }
 
     static Type type(SqlParser.TypeContext type) {

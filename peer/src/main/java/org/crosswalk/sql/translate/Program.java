@@ -122,35 +122,18 @@ final class Program {
     }
 
     /** The terms in their common type. A quoted constant takes the type of the others, as in {@code day > '2025-01-31'}. */
-    List<Term> unify(List<Term> given) {
-        List<Term> terms = besideDates(given);
+    List<Term> unify(List<Term> terms) {
         SqlType type = commonType(terms);
         return terms.stream().map(term -> widen(term, type)).toList();
     }
 
-    /** The same terms, but with no offset in a quoted constant if the others are dates. */
-    static List<Term> besideDates(List<Term> terms) {
-        if (typeOfUnquoted(terms).kind() != Kind.DATE) {
-            return terms;
-        }
-        return terms.stream()
-                .map(term ->
-                        term.constant() instanceof Value.Text(String text) ? Term.of(Literals.besideDate(text)) : term)
-                .toList();
-    }
-
-    private static SqlType typeOfUnquoted(List<Term> terms) {
+    static SqlType commonType(List<Term> terms) {
         SqlType type = SqlType.ANY;
         for (Term term : terms) {
             if (!(term.constant() instanceof Value.Text)) {
                 type = type.with(term.type());
             }
         }
-        return type;
-    }
-
-    static SqlType commonType(List<Term> terms) {
-        SqlType type = typeOfUnquoted(terms);
         for (Term term : terms) {
             if (term.constant() instanceof Value.Text(String text)) {
                 type = type.with(Literals.typeBeside(text, type));

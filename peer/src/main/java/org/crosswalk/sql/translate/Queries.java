@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosswalk.sql.layout.Layout;
 import org.crosswalk.sql.layout.SqlType;
 import org.crosswalk.sql.syntax.SqlParser;
@@ -70,16 +69,6 @@ record Queries(Program program, Scope scope) {
 
     /** The common type of each column of these rows. */
     static List<SqlType> commonTypes(List<List<Term>> rows) {
-        return columnsOf(rows).map(Program::commonType).toList();
-    }
-
-    /** The rows after {@link Program#besideDates} in each column. */
-    static List<List<Term>> besideDates(List<List<Term>> rows) {
-        List<List<Term>> columns = columnsOf(rows).map(Program::besideDates).toList();
-        return columnsOf(columns).toList();
-    }
-
-    private static Stream<List<Term>> columnsOf(List<List<Term>> rows) {
         int width = rows.getFirst().size();
         for (List<Term> row : rows) {
             if (row.size() != width) {
@@ -87,7 +76,9 @@ record Queries(Program program, Scope scope) {
             }
         }
         return IntStream.range(0, width)
-                .mapToObj(i -> rows.stream().map(row -> row.get(i)).toList());
+                .mapToObj(i ->
+                        Program.commonType(rows.stream().map(row -> row.get(i)).toList()))
+                .toList();
     }
 
     private Relation compound(SqlParser.CompoundContext compound) {
