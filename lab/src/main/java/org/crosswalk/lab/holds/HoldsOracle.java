@@ -40,7 +40,7 @@ public final class HoldsOracle {
     public HoldsOracle(Receiver whole) {
         this.whole = whole;
         plan = whole.plan();
-        byTheRules = holdCulprits(new Reading(whole, Set.of())).map(HoldsOracle::liftWhatCanBe);
+        byTheRules = holdCulprits(new Reading(whole, Set.of())).flatMap(HoldsOracle::liftWhatCanBe);
     }
 
     /** Whether the rules fix one set of holds here. */
@@ -101,10 +101,15 @@ public final class HoldsOracle {
                 && new Followers(reading).hasArguableOne();
     }
 
-    private static Reading liftWhatCanBe(Reading reading) {
-        return needless(reading)
-                .map(writer -> liftWhatCanBe(reading.without(writer)))
-                .orElse(reading);
+        /** The oldest first, until none can be. Empty if the rules leave it open whether one is lifted. */
+    private static Optional<Reading> liftWhatCanBe(Reading reading) {
+        for (Writer writer : decisive(reading)) {
+            Reading lifted = reading.without(writer);
+            if (lifted.faults().isEmpty()) {
+                return lifted.isInDoubt() ? Optional.empty() : liftWhatCanBe(lifted);
+            }
+        }
+        return Optional.of(reading);
     }
 
     /** The oldest hold that can be lifted. */

@@ -101,23 +101,18 @@ public final class Receiver {
         return heard;
     }
 
-    /** The end of a match that this peer was never told of changes nothing. Nor is it told of one that only takes the place of that. */
+    /** The end of a match that this peer was never told of changes nothing. */
     private void count(List<Input> ofOneMember, List<Input> heard) {
         Input any = ofOneMember.getFirst();
         Multiset<Object> saying = matches.computeIfAbsent(any.source(), _ -> HashMultiset.create());
         int before = saying.size();
-        Map<Boolean, List<Object>> byEnding = ofOneMember.stream()
-                .collect(Collectors.partitioningBy(
-                        input -> input.kind() == State.END, Collectors.mapping(Input::match, Collectors.toList())));
-        Iterator<Object> started = requireNonNull(byEnding.get(false)).iterator();
-        for (Object ended : requireNonNull(byEnding.get(true))) {
-            boolean wasKnown = saying.remove(ended);
-            if (started.hasNext()) {
-                Object heir = started.next();
-                saying.add(heir, wasKnown ? 1 : 0);
+        for (Input input : ofOneMember) {
+            if (input.kind() == State.END) {
+                saying.remove(input.match());
+            } else {
+                saying.add(requireNonNull(input.match()));
             }
         }
-        started.forEachRemaining(saying::add);
         Tau member = any.body().member();
         int kind = State.kindOfCount(
                 before,

@@ -156,11 +156,10 @@ public final class CountCommand implements Callable<Integer> {
             Multiset<String> wrong = LinkedHashMultiset.create();
             long checked = 0;
             for (Campus campus : registers.consortium.campuses()) {
-                for (var entry : expectedAt(campus).entrySet()) {
-                    Table table =
-                            requireNonNull(network.peer(campus.name()).tables().get(entry.getKey()));
-                    checked += compare(campus, table, entry.getValue(), wrong);
-                }
+                Map<String, Stream<Map<String, Object>>> model = expectedAt(campus);
+for (Table table : network.peer(campus.name()).tables().values()) {
+ checked += compare(campus, table, model.getOrDefault(table.name(), Stream.empty()), wrong);
+}
             }
             wrong.stream().limit(MOST_PRINTED).forEach(row -> System.out.println("  WRONG " + row));
             System.out.println("  checked " + checked + " rows: " + wrong.size() + " differences");
@@ -176,7 +175,7 @@ public final class CountCommand implements Callable<Integer> {
             var own = IntStream.range(0, Registers.COURSES).mapToObj(course -> Registers.courseId(campus, course));
             var taken = students.stream()
                     .flatMap(s -> s.liveGrades().stream().map(grade -> Registers.courseId(s.home(), grade.course())));
-            return new TreeMap<>(Map.of(
+            return new TreeMap<>(Map.of(Schema.CATALOGUE, IntStream.range(0, Registers.PROGRAMMES).mapToObj(of::programme), Schema.SCALE, IntStream.range(0, Scale.BANDS).mapToObj(of::scale),
                     of.words().student(),
                     students.stream().map(of::student),
                     of.words().enrolment(),

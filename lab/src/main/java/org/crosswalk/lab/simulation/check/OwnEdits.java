@@ -1,5 +1,7 @@
 package org.crosswalk.lab.simulation.check;
 
+import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -36,7 +38,8 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
     private boolean isEditedAgain(int index) {
         Change change = changes.get(index);
         List<Value> key = keyAfter(change);
-        return changes.stream().skip(index + 1L).anyMatch(later -> {
+boolean cascadesBack = change.op() != Change.Op.INSERT && leadsTo(table(change), table(change), this::updatedBy);
+        return cascadesBack || changes.stream().skip(index + 1L).anyMatch(later -> {
             boolean isOfRow = later.table().equals(change.table())
                     && (mayBeSame(later.key(), key) || mayBeSame(keyAfter(later), key));
             return isOfRow || (later.op() != Change.Op.INSERT && leadsTo(table(later), table(change), this::actedOn));
@@ -143,6 +146,13 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
                 .filter(child -> child.foreignKeys().stream()
                         .anyMatch(key -> key.parent().equals(parent.name())
                                 && (key.onDelete() == Table.Action.CASCADE || key.onUpdate() == Table.Action.CASCADE)));
+    }
+
+    /** The tables in whose keys a foreign key follows an update of this one. */
+    private Stream<Table> updatedBy(Table parent) {
+        return before.peer().tables().values().stream()
+                .filter(child -> child.foreignKeys().stream()
+                        .anyMatch(key -> key.parent().equals(parent.name()) && key.onUpdate() == Table.Action.CASCADE && !Collections.disjoint(key.columns(), child.key())));
     }
 
     /** The tables that the peer's own mappings write from this one, perhaps with the parents that their rows refer to. */
