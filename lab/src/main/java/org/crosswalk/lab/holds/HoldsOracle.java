@@ -101,7 +101,7 @@ public final class HoldsOracle {
                 && new Followers(reading).hasArguableOne();
     }
 
-        /** The oldest first, until none can be. Empty if the rules leave it open whether one is lifted. */
+    /** The oldest first, until none can be. Empty if the rules leave it open whether one is lifted. */
     private static Optional<Reading> liftWhatCanBe(Reading reading) {
         for (Writer writer : decisive(reading)) {
             Reading lifted = reading.without(writer);

@@ -23,7 +23,7 @@ public record Input(
         return match != null;
     }
 
-Input withMatch(Object other) {
-return new Input(item, tau, source, kind, body, other, isFromAbroad);
-}
+    Input withMatch(Object other) {
+        return new Input(item, tau, source, kind, body, other, isFromAbroad);
+    }
 }

@@ -1,5 +1,7 @@
 package org.crosswalk.lab.sequential;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.value.Tau;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Follows the matches that say counted claims. One that starts in the round in which an equal one ends takes that one's place, so its receiver

@@ -157,9 +157,9 @@ public final class CountCommand implements Callable<Integer> {
             long checked = 0;
             for (Campus campus : registers.consortium.campuses()) {
                 Map<String, Stream<Map<String, Object>>> model = expectedAt(campus);
-for (Table table : network.peer(campus.name()).tables().values()) {
- checked += compare(campus, table, model.getOrDefault(table.name(), Stream.empty()), wrong);
-}
+                for (Table table : network.peer(campus.name()).tables().values()) {
+                    checked += compare(campus, table, model.getOrDefault(table.name(), Stream.empty()), wrong);
+                }
             }
             wrong.stream().limit(MOST_PRINTED).forEach(row -> System.out.println("  WRONG " + row));
             System.out.println("  checked " + checked + " rows: " + wrong.size() + " differences");
@@ -175,7 +175,11 @@ for (Table table : network.peer(campus.name()).tables().values()) {
             var own = IntStream.range(0, Registers.COURSES).mapToObj(course -> Registers.courseId(campus, course));
             var taken = students.stream()
                     .flatMap(s -> s.liveGrades().stream().map(grade -> Registers.courseId(s.home(), grade.course())));
-            return new TreeMap<>(Map.of(Schema.CATALOGUE, IntStream.range(0, Registers.PROGRAMMES).mapToObj(of::programme), Schema.SCALE, IntStream.range(0, Scale.BANDS).mapToObj(of::scale),
+            return new TreeMap<>(Map.of(
+                    Schema.CATALOGUE,
+                    IntStream.range(0, Registers.PROGRAMMES).mapToObj(of::programme),
+                    Schema.SCALE,
+                    IntStream.range(0, Scale.BANDS).mapToObj(of::scale),
                     of.words().student(),
                     students.stream().map(of::student),
                     of.words().enrolment(),

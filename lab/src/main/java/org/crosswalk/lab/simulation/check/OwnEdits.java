@@ -1,13 +1,12 @@
 package org.crosswalk.lab.simulation.check;
 
-import java.util.Collections;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,12 +37,15 @@ record OwnEdits(Network network, List<Change> changes, Tables before) {
     private boolean isEditedAgain(int index) {
         Change change = changes.get(index);
         List<Value> key = keyAfter(change);
-boolean cascadesBack = change.op() != Change.Op.INSERT && leadsTo(table(change), table(change), this::updatedBy);
-        return cascadesBack || changes.stream().skip(index + 1L).anyMatch(later -> {
-            boolean isOfRow = later.table().equals(change.table())
-                    && (mayBeSame(later.key(), key) || mayBeSame(keyAfter(later), key));
-            return isOfRow || (later.op() != Change.Op.INSERT && leadsTo(table(later), table(change), this::actedOn));
-        });
+        boolean cascadesBack =
+                change.op() != Change.Op.INSERT && leadsTo(table(change), table(change), this::updatedBy);
+        return cascadesBack
+                || changes.stream().skip(index + 1L).anyMatch(later -> {
+                    boolean isOfRow = later.table().equals(change.table())
+                            && (mayBeSame(later.key(), key) || mayBeSame(keyAfter(later), key));
+                    return isOfRow
+                            || (later.op() != Change.Op.INSERT && leadsTo(table(later), table(change), this::actedOn));
+                });
     }
 
     private boolean shows(Tables tables, int index) {
@@ -152,7 +154,9 @@ boolean cascadesBack = change.op() != Change.Op.INSERT && leadsTo(table(change),
     private Stream<Table> updatedBy(Table parent) {
         return before.peer().tables().values().stream()
                 .filter(child -> child.foreignKeys().stream()
-                        .anyMatch(key -> key.parent().equals(parent.name()) && key.onUpdate() == Table.Action.CASCADE && !Collections.disjoint(key.columns(), child.key())));
+                        .anyMatch(key -> key.parent().equals(parent.name())
+                                && key.onUpdate() == Table.Action.CASCADE
+                                && !Collections.disjoint(key.columns(), child.key())));
     }
 
     /** The tables that the peer's own mappings write from this one, perhaps with the parents that their rows refer to. */
