@@ -223,8 +223,11 @@ final class OwnEvents {
     private void clearAgain(Draft draft, Image base, List<Value> key, Tau birth) {
         Cell[] cleared = new Cell[draft.rel.width];
         for (int c = 0; c < cleared.length; c++) {
-            Cell old = base.winner(c);
-            if (!draft.typed.get(c) && old.kind() == Cell.Kind.NULL && !old.isInsert()) {
+            Cell old = base.cells().get(c).stream()
+                    .filter(cell -> !cell.isInsert())
+                    .findFirst()
+                    .orElse(null);
+            if (!draft.typed.get(c) && old != null && base.winner(c).kind() == Cell.Kind.NULL) {
                 cleared[c] = cell(
                         Value.NULL,
                         Cell.Verb.UPDATE,

@@ -25,7 +25,10 @@ public final class Binding {
     /** Has a value while its fill has lost its row. */
     static final int LOST = 4;
 
-    public static final int WIDTH = 5;
+    /** Has a value while what it was found to be does not count. See {@link Doubt}. */
+    static final int DOUBTED = 5;
+
+    public static final int WIDTH = 6;
     /** Of rows that nobody has inserted. */
     public static final Tau BIRTH = Tau.stamp(1, 0);
 
@@ -114,7 +117,7 @@ public final class Binding {
 
     /** What it is said to stand for, the strongest first. */
     public List<Cell> offers(Value id) {
-        if (decided(id, FOUND) != null) {
+        if (isFound(id)) {
             return found(item(id)).subList(0, 1);
         }
         List<Cell> fills = fills(id);
@@ -267,6 +270,6 @@ public final class Binding {
 
     /** Whether a key has shown what it stands for. */
     public boolean isFound(Value placeholder) {
-        return decided(placeholder, FOUND) != null;
+        return decided(placeholder, FOUND) != null && decided(placeholder, DOUBTED) == null;
     }
 }

@@ -328,7 +328,12 @@ final class Claimant {
         for (Translation.Result result : results) {
             Cell cell = result.cell();
             boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula);
-            if (!result.isEcho() && (!isReturn || (mayReturn && !wentElsewhere(cell, to, standing)))) {
+            boolean takesBack = result.isOnlyStated()
+                    && standing.get(to) instanceof Cell sent
+                    && !sent.value().equals(cell.value())
+                    && sent.age().isBefore(cell.age());
+            speaker.hasRecalled |= takesBack;
+            if ((!result.isEcho() || takesBack) && (!isReturn || (mayReturn && !wentElsewhere(cell, to, standing)))) {
                 cells.add(cell);
             } else if (!isReturn
                     && (target.identity.contains(formula.column()) || (isName(formula) && !standing.containsKey(to)))) {
@@ -374,6 +379,7 @@ final class Claimant {
         Route route = result.cause().route();
         return rule.isInvented(formula.term())
                 || hasBeenThere(target, witness)
+                || (!hasOther && result.cell().isCorrection() && !target.isCounted)
                 || (route.isReturned
                         && (!hasOther
                                 || Arrays.stream(target.formulas)
@@ -735,19 +741,21 @@ final class Claimant {
     }
 
     /**
-     * A ghost sends corrections. If it was deleted only here, or moved to this row by a correction, it also leaves the values that it gave,
-     * but for those of own rows that are gone.
+     * A ghost sends corrections. If it was deleted here, or moved to this row by a correction, it also leaves the values that it gave, but
+     * for those of own rows that went with it.
      */
     private boolean isKept(Cell cell, Target.Formula formula) {
         if (cell.isCorrection() || ghost == null) {
             return true;
         }
+
         return cell.kind() == Cell.Kind.ENTERED
-                && (ghost.isHidden
+                && (ghost.isDeleted
                         || target.references.stream()
                                 .anyMatch(spot ->
                                         translation.read(spot).getFirst().isCorrection()))
                 && (cell.author().origin() != speaker.plan.self
+                        || (speaker.txn.isAfter(ghost.left) && speaker.stillSends(target.peer, cell))
                         || formula.owners().stream()
                                 .allMatch(spot -> speaker.tables.current(row(spot.atom())) instanceof Image now
                                         && now.life().isLive()));

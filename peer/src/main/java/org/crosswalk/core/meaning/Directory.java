@@ -42,8 +42,16 @@ final class Directory {
         if (plan.owners.contains(rel) && Unknown.canBeBound(speaker.key.getFirst())) {
             reportLostFills(row);
         }
-        if (rel.isBindings) {
-            unify(Binding.found(world.sibling(rel, speaker.key).live(rel)), 0);
+        if (speaker.isDoubted) {
+            speaker.bind(
+                    plan.self,
+                    speaker.key.getFirst(),
+                    Binding.DOUBTED,
+                    Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
+                    speaker.source(Binding.DOUBTED));
+        } else if (rel.isBindings) {
+            List<Cell> found = Binding.found(world.sibling(rel, speaker.key).live(rel));
+            unify(found, 0, Doubt.strength(found.size(), 0));
         }
         for (int i = 0;
                 row != null && i < rel.sameRows.size() && speaker.key.stream().anyMatch(Unknown::isNameless);
@@ -292,7 +300,17 @@ final class Directory {
                                 : cell == winner
                                         && (cell.value().isReal() || (isStated && Unknown.CODE.is(cell.value()))))
                         .toList(),
-                column);
+                column,
+                strength(row.witnesses().stream()
+                        .filter(one -> one.claim().cell(column) instanceof Cell said
+                                && said.value().equals(winner.value()))
+                        .toList()));
+    }
+
+    private static Tau strength(List<Image.Witness> supports) {
+        return Doubt.strength(
+                supports.size(),
+                supports.stream().mapToInt(one -> one.claim().depth()).min().orElse(0));
     }
 
     /** Rows with the same UNIQUE values have the same key. That says nothing of the rows that their keys refer to. */
@@ -318,24 +336,26 @@ final class Directory {
                                 .min(Comparator.comparing(Cell::value, Binding.FIRMEST_FIRST))
                                 .orElseThrow(),
                         speaker.key.get(place),
-                        (rule + 1) * rel.width + column);
+                        (rule + 1) * rel.width + column,
+                        strength(same));
             }
         }
     }
 
-    private void unify(List<Cell> same, int reason) {
+    private void unify(List<Cell> same, int reason, Tau strength) {
         same.stream()
                 .min(Comparator.comparing(Cell::value, Binding.FIRMEST_FIRST))
-                .ifPresent(firmest -> same.forEach(cell -> bindTo(firmest, cell.value(), reason)));
+                .ifPresent(firmest -> same.forEach(cell -> bindTo(firmest, cell.value(), reason, strength)));
     }
 
     /** One that is filled, or whose row is edited, stays what it is. */
-    private void bindTo(Cell firmer, Value placeholder, int reason) {
+    private void bindTo(Cell firmer, Value placeholder, int reason, Tau strength) {
         if (Unknown.isNameless(placeholder)
                 && !placeholder.equals(firmer.value())
                 && fill(placeholder) == null
                 && !isEdited(placeholder)) {
-            Cell found = offer(firmer.with(speaker.tables.binding.local(firmer.value()), Cell.Kind.ENTERED));
+            Cell found = offer(firmer.with(speaker.tables.binding.local(firmer.value()), Cell.Kind.ENTERED))
+                    .seeing(strength);
             speaker.bind(plan.self, placeholder, Binding.FOUND, found, speaker.source(-1 - ((long) reason << 32)));
         }
     }

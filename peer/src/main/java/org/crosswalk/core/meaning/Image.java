@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,24 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         for (int column : columns) {
             mixed.set(column, other.cells.get(column));
             winners[column] = other.values[column];
+        }
+        return new Image(rel, parts, witnesses, mixed, winners);
+    }
+
+    /** With its own corrections and NULLs, and the other values that it had at an earlier moment. */
+    Image withEntriesOf(Image earlier) {
+        List<List<Cell>> mixed = new ArrayList<>(cells);
+        Value[] winners = values.clone();
+        for (int c = 0; c < winners.length; c++) {
+            List<Cell> both = Stream.concat(
+                            cells.get(c).stream().filter(Cell::isCorrection),
+                            earlier.cells.get(c).stream().filter(cell -> !cell.isCorrection()))
+                    .sorted(rel::compareStrength)
+                    .toList();
+            if (!both.isEmpty() && rel.keyPlace[c] < 0) {
+                mixed.set(c, both);
+                winners[c] = both.getFirst().value();
+            }
         }
         return new Image(rel, parts, witnesses, mixed, winners);
     }

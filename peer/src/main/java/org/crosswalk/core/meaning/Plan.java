@@ -279,7 +279,8 @@ public final class Plan {
         List<Value> values = new ArrayList<>();
         state.marks.forEach(mark -> values.add(mark.cell().value()));
         state.inputs.stream()
-                .filter(input -> input.claim().cell(Binding.LOST) == null)
+                .filter(input -> input.claim().cell(Binding.LOST) == null
+                        && input.claim().cell(Binding.DOUBTED) == null)
                 .forEach(input -> values.addAll(valuesOf(input.claim())));
         return values;
     }
@@ -469,7 +470,7 @@ public final class Plan {
     /** Whether an item can have anything to say to its own peer. */
     public boolean speaksHere(Rel rel, List<Value> key, State state) {
         if (rel.isBindings) {
-            return state.inputs.size() > 1 && Binding.found(state.live(rel)).size() > 1;
+            return Binding.found(state.live(rel)).size() > (Unknown.isNameless(key.getFirst()) ? 0 : 1);
         }
         Program program = programs.get(2 * rel.index + 1);
         if (rel == keyedEdits

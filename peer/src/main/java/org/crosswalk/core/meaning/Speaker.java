@@ -48,6 +48,8 @@ public final class Speaker {
     List<Given> lastRound = List.of();
     /** In the pass that sends deletes on, over the rows as they were before the transaction. */
     boolean isErasing;
+    /** It is a binding whose reasons do not count in this round. */
+    boolean isDoubted;
 
     private final boolean isLocal;
     private List<Given> claims = List.of();
@@ -80,13 +82,19 @@ public final class Speaker {
                 : settled.told().stream().filter(one -> plan.feeds(one.peer())).toList();
         frozen = plan.keepsAny() ? settled.claims().stream().filter(plan::keeps).toList() : List.of();
         lastRound = last.claims();
+        Doubt doubt = isLocal && rel.isBindings && Unknown.isNameless(key.getFirst())
+                ? Doubt.ofLag(last.lag())
+                        .next(tables.world.before(txn).sibling(rel, key), tables.world.sibling(rel, key), round)
+                : Doubt.NONE;
+        isDoubted = round < doubt.until() && doubt.until() < plan.atlas.lastRound;
+        alarm = isDoubted ? doubt.until() : 0;
         Said wanted = wanted(settled.claims(), settled.earlier());
         if (round >= plan.atlas.lastRound) {
             return withholding(wanted, last.claims(), last.erasures(), last.flips());
         } else if (last.withheld() != 0 && last.flips() == 0 && fingerprint(wanted) == last.withheld()) {
             return last;
         }
-        int lag = plan.atlas.recurses() ? lag(last, round) : 0;
+        int lag = rel.isBindings ? doubt.asLag() : plan.atlas.recurses() ? lag(last, round) : 0;
         if (lag == 0) {
             return bounded(wanted, last);
         }
@@ -150,7 +158,8 @@ public final class Speaker {
         if (last.flips() < MOST_FLIPS) {
             boolean takesBack = last.claims().stream()
                     .anyMatch(was -> canFlip(was)
-                            && !(next.get(place(was)) instanceof Given is && (isDeeper(is, was) || is.equals(was))));
+                            && !(next.get(place(was)) instanceof Given is
+                                    && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
             return flipped(wanted, last.flips() + (takesBack ? 1 : 0));
         }
         // From here on its claims can only deepen or end.
@@ -311,7 +320,8 @@ public final class Speaker {
         boolean isLate = readCells(ghost)
                 .map(List::getFirst)
                 .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
-        Image asThen = then.resolved(ghost);
+        Image asThen = then.resolved(
+                life.isDeleted && then.current(ghost) instanceof Image last ? ghost.withEntriesOf(last) : ghost);
         boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
         List<Join> joins = new ArrayList<>(plan.joins(asThen, isLocal, then));
         plan.joinsOfGhosts(rel, isLocal).stream()
@@ -513,7 +523,15 @@ public final class Speaker {
 
     /** A ghost that is older than a mapping's text only repeats what that peer has had from it. */
     boolean hasSent(int peer, Cell correction) {
-        return memory.stream()
+        return hasAge(memory, peer, correction);
+    }
+
+    boolean stillSends(int peer, Cell value) {
+        return hasAge(memory.subList(0, standing), peer, value);
+    }
+
+    private static boolean hasAge(List<Given> claims, int peer, Cell correction) {
+        return claims.stream()
                 .filter(given -> given.peer() == peer)
                 .flatMap(given -> Arrays.stream(given.claim().cells()))
                 .flatMap(first -> Stream.iterate(first, cell -> cell != null, Cell::next))
@@ -625,5 +643,13 @@ public final class Speaker {
                 && given.head() != Plan.SCOUT
                 && plan.computesOnACycle(given.head())
                 && places.containsKey(place(given));
+    }
+
+    private static boolean bindsAlike(Given one, Given other) {
+        return one.head() == Plan.SCOUT
+                && one.subject().isEmpty()
+                && one.claim().cell(Binding.FOUND) instanceof Cell is
+                && other.claim().cell(Binding.FOUND) instanceof Cell was
+                && is.value().equals(was.value());
     }
 }

@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a head's terms for one match, and tells whose each value is, and whether it is an echo. */
 final class Translation {
-    /** A term's value, and the input that it belongs to. An echo is no news where it goes. */
-    record Result(Cell cell, Cell cause, boolean isEcho) {}
+    /** A term's value, and the input that it belongs to. An echo is no news where it goes, perhaps only because the child there states it. */
+    record Result(Cell cell, Cell cause, boolean isEcho, boolean isOnlyStated) {
+        Result(Cell cell, Cell cause, boolean isEcho) {
+            this(cell, cause, isEcho, false);
+        }
+    }
 
     /** What the placeholders that it has invented are names of. */
     final List<Given> names = new ArrayList<>();
@@ -244,7 +248,8 @@ final class Translation {
                         Tau.NONE,
                         null),
                 input,
-                isEcho);
+                isEcho,
+                result.isOnlyStated);
     }
 
     private static Cell.Kind kind(Value value, Cell cause) {
@@ -275,6 +280,7 @@ final class Translation {
         return (isHomes || speaker.plan.atlas.carries(rule.place(from), target.table))
                 && read(other).stream()
                         .anyMatch(cell -> cell.route().visited(place, true)
+                                && (isHomes || !cell.route().isCopy)
                                 && (isHomes
                                         || cell.age()
                                                 .isAtLeast(
@@ -319,10 +325,8 @@ final class Translation {
                 && choice.isInsert()
                 && stated.isReal()
                 && (hasBeenThere || answer.isInsert());
-        boolean isEcho = (choice.route().visited(place, false) && !isName)
-                || isCopyOf(answer, place)
-                || keepsItsOwn
-                || (hasBeenThere && stated.isReal() && stated.equals(answer.value()));
+        boolean isEcho = (choice.route().visited(place, false) && !isName) || isCopyOf(answer, place) || keepsItsOwn;
+        boolean isStated = hasBeenThere && stated.isReal() && stated.equals(answer.value());
         Cell edit = isMoved ? choice : answer;
         Cell.Verb verb = isReturn && !isHomesChoice && choice.isCorrection() ? Cell.Verb.CORRECTION : edit.verb();
         return new Result(
@@ -339,7 +343,8 @@ final class Translation {
                         Tau.NONE,
                         null),
                 answer,
-                isEcho);
+                isEcho || isStated,
+                isStated && !isEcho);
     }
 
     /** What the child at home has itself said of this cell of its parent. If the parent's members agree, it is what they all say. */
