@@ -76,15 +76,21 @@ public final class ChangeCosts {
     private void apply(String what, boolean keepsRows, Set<String> told) {
         bench.skip(1_000);
         Tau stamp = Tau.stamp(Tau.clockAt(1_893_456_000_000L + bench.nowMs()), Tau.EDITIONS);
-        network = NetworkReader.read(files).after(network, stamp, keepsRows);
+        Network before = network;
+        network = NetworkReader.read(files).after(before, stamp, keepsRows);
         bench.redefine(network, told == null ? network.peers().keySet() : told);
         long concerned = network.peers().keySet().stream()
-                .filter(name -> !Concern.of(new Plan(network, name, new byte[32], new byte[32]), stamp.previous())
-                        .tables()
+                .filter(name -> before.peers().containsKey(name))
+                .filter(name -> !new Concern(plan(before, name), plan(network, name))
+                        .speakers()
                         .isEmpty())
                 .count();
         System.out.println(
                 what + ": " + concerned + " peers step speakers, " + bench.peersThatWroteRows() + " write rows, "
                         + bench.costs().of(Costs.Count.SHOWN_CHANGES) + " visible changes; " + bench.report(1));
+    }
+
+    private static Plan plan(Network edition, String peer) {
+        return new Plan(edition, peer, new byte[32], new byte[32]);
     }
 }

@@ -170,7 +170,7 @@ public final class SequentialRun {
             if (rel.speaksHere) {
                 step(new Voice(peer.plan().self, item, true), now, tau, settled);
             }
-            if (rel.speaksAbroad && (tau.endOfHop().equals(tau) || rel.at(tau).isEager)) {
+            if (rel.speaksAbroad && (tau.endOfHop().equals(tau) || rel.isEager)) {
                 step(new Voice(peer.plan().self, item, false), now, tau, settled);
             }
         }

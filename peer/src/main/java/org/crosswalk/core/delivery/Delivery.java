@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.program.Numbers;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.engine.Ready;
@@ -36,6 +37,7 @@ public final class Delivery {
     public final Outboxes outboxes;
     public final Horizon horizon;
     public final Rewrites rewrites;
+    public final Withdrawals withdrawals;
 
     private final Plan plan;
     private final Batch batch;
@@ -66,6 +68,7 @@ public final class Delivery {
         outboxes = new Outboxes(plan.self, batch, meta, links, pages, deposits, isLaptop, this::nowMs);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
+        withdrawals = new Withdrawals(batch, links, outboxes.trees);
         greetings = new Greetings(plan.self, batch, meta, pages, deposits, outboxes, taker);
         reader = new FrameReader(this, greetings, plan, meta);
         writer = new FrameWriter(this, meta, limits, strain);
@@ -76,7 +79,7 @@ public final class Delivery {
         String self = plan.peers.get(plan.self);
         plan.atlas.numbers.linksOf(self).forEach((name, edition) -> {
             int peer = plan.peer(name);
-            boolean isRetired = plan.atlas.numbers.fate(peer) != Numbers.Fate.IN_FORCE;
+            boolean isRetired = plan.atlas.numbers.fate(peer) != Fate.IN_FORCE;
             links.add(new Link(
                     name, peer, links.size(), isLaptopOf(plan, name, self), isRetired, edition, new Presence(strain)));
             links.getLast().load(batch);
@@ -291,6 +294,20 @@ public final class Delivery {
         return link.openEntries == 0
                 && (link.inbox.isEmpty() || !mayTake)
                 && (!isHeard || (link.window.unanswered() == 0 && !link.hasBacklog()));
+    }
+
+    /** The neighbours that have not yet been there with the last edition that changed a mapping between the two. */
+    public List<String> behind() {
+        return names(link -> !link.isClosed && link.heardEdition.isBefore(link.edition));
+    }
+
+    /** Those that have been there with a later one. */
+    public List<String> ahead() {
+        return names(link -> link.heardEdition.isAfter(link.edition));
+    }
+
+    private List<String> names(Predicate<Link> test) {
+        return links.stream().filter(test).map(Link::name).toList();
     }
 
     public List<Status.Link> status() {

@@ -21,6 +21,7 @@ final class FrameWriter {
     private final Deposits deposits;
     private final Outboxes outboxes;
     private final Horizon horizon;
+    private final Withdrawals withdrawals;
 
     FrameWriter(Delivery delivery, Meta meta, Limits limits, Strain strain) {
         this.meta = meta;
@@ -30,10 +31,11 @@ final class FrameWriter {
         deposits = delivery.deposits;
         outboxes = delivery.outboxes;
         horizon = delivery.horizon;
+        withdrawals = delivery.withdrawals;
     }
 
     void addMessages(Link link, long nowMs) {
-        if (!deposits.sendRefill(link)) {
+        if (!deposits.sendRefill(link) || withdrawals.holds(link)) {
             return;
         }
         // Each move of the horizon lets one more window in. Else each would wait for history to be rewritten, only to

@@ -70,6 +70,8 @@ final class Greetings {
     }
 
     void take(Link link, Hello hello, long nowMs) {
+        link.isChanged |= !hello.edition().equals(link.heardEdition);
+        link.heardEdition = hello.edition();
         if (!hello.edition().equals(link.edition)) {
             return;
         }

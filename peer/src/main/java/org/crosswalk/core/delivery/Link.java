@@ -65,6 +65,10 @@ public final class Link implements Neighbour {
     long heardRun;
 
     long heardSerial;
+
+    /** The edition that its last hello has named. */
+    Tau heardEdition = Tau.NONE;
+
     boolean isChanged;
 
     // What is under way. What is stuck is only on disk.
@@ -141,6 +145,7 @@ public final class Link implements Neighbour {
             sweepSeq = in.number();
             heardRun = in.number();
             heardSerial = in.number();
+            heardEdition = in.tau();
         }
     }
 
@@ -158,7 +163,8 @@ public final class Link implements Neighbour {
                         .number(deferred)
                         .number(sweepSeq)
                         .number(heardRun)
-                        .number(heardSerial));
+                        .number(heardSerial)
+                        .tau(heardEdition));
     }
 
     /** Begins a section of this turn's frame. */

@@ -35,7 +35,7 @@ public final class Outboxes {
     private final List<Link> links;
     private final Pages pages;
     private final LongSupplier clockMs;
-    private final Trees trees;
+    final Trees trees;
     private final Sealer sealer;
     private final Answers answers;
     private final Repetitions repetitions;

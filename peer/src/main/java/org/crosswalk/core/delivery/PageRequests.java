@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.program.Numbers;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
@@ -72,7 +72,7 @@ final class PageRequests {
     }
 
     private int[] neighbours(int peer) {
-        return plan.atlas.numbers.fate(peer) != Numbers.Fate.IN_FORCE
+        return plan.atlas.numbers.fate(peer) != Fate.IN_FORCE
                 ? new int[0]
                 : plan.network.neighbours(plan.peers.get(peer)).stream()
                         .mapToInt(plan::peer)

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
@@ -125,7 +126,7 @@ public final class Pages {
     private boolean isEnded(int origin) {
         Numbers numbers = plan.atlas.numbers;
         return origin == Tau.EDITIONS
-                || (numbers.fate(origin) != Numbers.Fate.IN_FORCE && !numbers.isLaptop(plan.peers.get(origin)));
+                || (numbers.fate(origin) != Fate.IN_FORCE && !numbers.isLaptop(plan.peers.get(origin)));
     }
 
     private void note(Page page) {

@@ -141,6 +141,15 @@ final class Trees {
         return enter(link, link.lastSeq, cause, weight, isRepair);
     }
 
+    /** Only for one that the neighbour has not taken. */
+    void replaceBody(Entry entry, byte[] body) {
+        entry.body = null;
+        Encoder record = writeCause(entry.cause, new Encoder(body.length + 40));
+        batch.put(
+                entryKey(entry.link, entry.seq),
+                record.number(entry.weight).flag(entry.isRepair).bytes(body));
+    }
+
     void remove(Entry entry) {
         entry.link.entries.remove(entry.seq);
         entry.link.entryCount--;

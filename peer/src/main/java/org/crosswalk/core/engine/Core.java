@@ -53,6 +53,9 @@ final class Core {
     final Runs runs;
     final StampClock clock;
     final boolean isRestored;
+    /** It has taken up an edition in this run, and has had jobs ever since. */
+    boolean isFollowingEdition;
+
     long claimsSent;
 
     Core(Plan plan, Identity identity, Store store, Limits limits, long nonce) {
@@ -79,7 +82,7 @@ final class Core {
                 new RepairWorker(this));
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
-        Uptake uptake = new Uptake(this);
+        Uptake uptake = new Uptake(this, identity);
         uptake.prepare();
         holds.load();
         uptake.finish();

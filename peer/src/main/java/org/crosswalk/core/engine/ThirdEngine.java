@@ -41,6 +41,7 @@ public final class ThirdEngine implements Engine {
     private static final int EDITS_PER_TURN = 1_000;
 
     private final Plan plan;
+    private final String definition;
     private final Identity identity;
     private final Store store;
     private final Limits limits;
@@ -58,7 +59,8 @@ public final class ThirdEngine implements Engine {
         this.identity = identity;
         this.store = store;
         this.limits = limits;
-        plan = new Plan(network, identity.name(), identity.networkKey(), identity.peerKey());
+        plan = TakenEdition.planFor(network, identity, new Batch(store));
+        definition = network.since().clock() + "-" + Long.toHexString(plan.atlas.numbers.fingerprint());
         nonces = new SplittableRandom(identity.nonce());
         Meta found = new Meta(new Batch(store));
         isOffline = found.isOffline;
@@ -148,6 +150,10 @@ public final class ThirdEngine implements Engine {
         core.show();
         List<Ready.Answer> answers = commitSome();
 
+        if (core.jobs.isEmpty()) {
+            core.isFollowingEdition = false;
+            core.delivery.withdrawals.settle();
+        }
         List<Ready.Frame> frames = new ArrayList<>();
         core.meta.serial = core.replay.serial;
         long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
@@ -270,10 +276,10 @@ public final class ThirdEngine implements Engine {
                 identity.name(),
                 core.meta.isRecovering ? "recovering" : "ready",
                 core.recovery.waitingFor(),
-                "third",
-                List.of(),
-                List.of(),
-                false,
+                definition,
+                core.delivery.behind(),
+                core.delivery.ahead(),
+                core.isFollowingEdition,
                 isOffline,
                 core.holds.count() + core.gate.count(),
                 core.meta.placeholders,

@@ -9,75 +9,103 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.meaning.Concern;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.core.program.Numbers.Fate;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.engine.Identity;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** Takes up the editions that are new to this disk. They are late input like any other: speakers are stepped again from the first one's stamp. */
+/**
+ * Takes up the editions that are new to this disk, as it is opened. They are late input like any other: the speakers that they concern are
+ * stepped again, and what differs is sent as one wave of this peer's. All of it is written in one batch, so a crash only repeats it.
+ */
 final class Uptake {
-    private static final String TAKEN = "edition";
+    private static final int ROWS_OF_A_PAGE = 256;
+    /** A timeline begins with an empty saying at {@link Tau#NONE}, which must stay. */
+    private static final Tau BEFORE_ALL = Tau.stamp(1, 0);
 
     private final Core core;
     private final Plan plan;
-    private final Tau taken;
+    private final TakenEdition latest;
+    /** Null if nothing has been derived on this disk. */
+    private final @Nullable TakenEdition taken;
+    /** The program of that edition. It is the present one if none is new. */
+    private final Plan before;
+
     private final Concern concern;
 
-    Uptake(Core core) {
+    Uptake(Core core, Identity identity) {
         this.core = core;
         plan = core.plan;
-        taken = core.meta.wasBlank || core.meta.isRecovering ? plan.since : core.batch.tau(TAKEN);
-        concern = Concern.of(plan, taken);
+        latest = TakenEdition.of(plan);
+        taken = core.meta.isRecovering ? null : TakenEdition.read(core.batch);
+        before = taken == null || taken.stamp().equals(latest.stamp())
+                ? plan
+                : new Plan(taken.among(plan.network), identity.name(), identity.networkKey(), identity.peerKey());
+        concern = new Concern(before, plan);
     }
 
-    /** Before anybody reads: new indexes list the old rows, and no checkpoint has folded a later event under an earlier edition. */
+    /** Before anybody reads: new indexes list the old rows, and no checkpoint has folded events as an earlier edition did. */
     void prepare() {
-        for (Rel rel : plan.rels) {
+        for (Rel rel : taken == null ? List.<Rel>of() : plan.rels.subList(0, before.rels.size())) {
             if (concern.rereads()
-                    || rel.accesses.size()
-                            > plan.at(taken).rels.get(rel.index).accesses.size()) {
+                    || (taken != null
+                            && rel.indexes().size()
+                                    > taken.indexes().get(rel.index).size())) {
                 forEachRow(rel, core.rows::review);
             }
         }
     }
 
     void finish() {
-        core.batch.setTau(TAKEN, plan.since);
-        core.meta.clock = Math.max(core.meta.clock, plan.since.clock());
-        Plan old = plan.at(taken);
-        if (concern.rereads() || plan.rels.stream().anyMatch(rel -> rel.width > old.rels.get(rel.index).width)) {
-            core.meta.series += 2;
+        if (!latest.equals(taken)) {
+            latest.write(core.batch);
         }
-        if (concern.rereads()) {
-            core.holds.showAndCheckAll(List.of());
-        }
-        List<Link> closed = core.delivery.links.stream()
-                .filter(link -> link.isClosed && old.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
-                .toList();
-        if (taken.equals(plan.since) || (concern.tables().isEmpty() && closed.isEmpty() && !core.replay.hasGuessed())) {
+        core.meta.clock = Math.max(core.meta.clock, latest.stamp().clock());
+        if (before == plan) {
             return;
         }
+        if (concern.rereads() || concern.widens()) {
+            // Rows have changed without a step, so readers of the stream must read the tables again.
+            core.meta.series += 2;
+        }
+        if (concern.rechecks()) {
+            core.holds.showAndCheckAll(List.of());
+        }
+        List<Link> retired = core.delivery.links.stream()
+                .filter(link -> link.isClosed && before.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
+                .toList();
+        if (!concern.speakers().isEmpty() || !retired.isEmpty() || core.replay.hasGuessed()) {
+            launch(retired);
+        }
+    }
+
+    private void launch(List<Link> retired) {
+        core.isFollowingEdition = true;
+        concern.withdrawn()
+                .forEach((peer, mappings) -> core.delivery.withdrawals.note(core.delivery.link(peer), mappings));
         Tau wave = core.clock.forTransaction(core.delivery.wallMs());
         Debt root = core.delivery.outboxes.newRoot(wave);
-        for (Link link : closed) {
+        List<Change> adopted = new ArrayList<>();
+        for (Link link : retired) {
             core.delivery.close(link);
             if (plan.atlas.numbers.fate(link.peer) == Fate.DROPPED) {
                 core.jobs.sweep(link, root, wave);
+            } else if (!core.isRestored) {
+                adopted.addAll(eventsFrom(link));
             }
         }
         // Also if it is empty, since only what is logged is sealed.
-        core.log(
-                wave,
-                adopted(closed.stream()
-                        .filter(link -> plan.atlas.numbers.fate(link.peer) == Fate.KEPT)
-                        .toList()),
-                null);
+        core.log(wave, adopted, null);
         List<Key> speakers = new ArrayList<>();
-        concern.tables().stream().forEach(table -> forEachRow(plan.rels.get(table), row -> speakers.add(row.id)));
+        concern.speakers().forEach(rel -> forEachRow(rel, row -> speakers.add(row.id)));
+        // Whoever has met a table that it did not know has done so after the edition that it had.
+        Tau from = core.replay.hasGuessed() ? Tau.min(concern.from(), before.network.since()) : concern.from();
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
-        Firing firing = core.replay.step(speakers, plan.editionAfter(taken), arrival);
+        Firing firing = core.replay.step(speakers, Tau.max(BEFORE_ALL, Tau.min(from, latest.stamp())), arrival);
         core.gate.file(arrival, true);
         core.jobs.fire(firing, root, 0, wave, 0);
         core.delivery.outboxes.announce(root);
@@ -85,20 +113,19 @@ final class Uptake {
     }
 
     /** Nobody will send a retired neighbour's events again, so they go into this peer's log. An old copy must not add its own. */
-    private List<Change> adopted(List<Link> kept) {
-        List<Change> changes = new ArrayList<>();
-        for (Link link : core.isRestored ? List.<Link>of() : kept) {
-            plan.rels.forEach(rel ->
-                    forEachRow(rel, row -> core.replay.retract(row, feed -> feed == link.eventFeed(), changes)));
+    private List<Change> eventsFrom(Link link) {
+        List<Change> retractions = new ArrayList<>();
+        for (Rel rel : plan.rels) {
+            forEachRow(rel, row -> core.replay.retract(row, feed -> feed == link.eventFeed(), retractions));
         }
-        return changes.stream().map(Change::adopted).toList();
+        return retractions.stream().map(Change::adopted).toList();
     }
 
     private void forEachRow(Rel rel, Consumer<Row> visitor) {
-        List<Row> page = core.rows.page(rel, null, 256);
+        List<Row> page = core.rows.page(rel, null, ROWS_OF_A_PAGE);
         while (!page.isEmpty()) {
             page.forEach(visitor);
-            page = core.rows.page(rel, page.getLast().id, 256);
+            page = core.rows.page(rel, page.getLast().id, ROWS_OF_A_PAGE);
         }
     }
 }

@@ -1,65 +1,160 @@
 package org.crosswalk.core.meaning;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.core.program.Version;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Tau;
 
-/**
- * What an edition changes in one peer's program. It is found by comparing two programs, so no kind of change has code of its own.
- *
- * @param rereads the same events may now make other rows, as after a change of trust
- * @param tables those whose speakers may have something else to say
- */
-public record Concern(boolean rereads, BitSet tables) {
-    /** Of all editions after this stamp. */
-    public static Concern of(Plan plan, Tau after) {
-        boolean rereads = false;
-        BitSet tables = new BitSet();
-        for (; plan.since.isAfter(after) && plan.earlier != null; plan = plan.earlier) {
-            rereads |= !plan.atlas.trustOfAll(plan.self).equals(plan.earlier.atlas.trustOfAll(plan.self))
-                    || plan.rels.stream()
-                            .anyMatch(rel -> !rel.reading()
-                                    .equals(requireNonNull(rel.earlier).reading()));
-            Map<Object, BitSet> now = rules(plan, true);
-            Map<Object, BitSet> before = rules(plan.earlier, false);
-            now.forEach((rule, read) -> tables.or(before.remove(rule) == null ? read : tables));
-            before.values().forEach(tables::or);
+/** What some editions change in one peer's program. It is found by comparing two programs, so no kind of change has code of its own. */
+public final class Concern {
+    private final Plan before;
+    private final Plan after;
+    private final boolean rereads;
+    private final BitSet tables = new BitSet();
+    private Tau from = Tau.NEVER;
+
+    public Concern(Plan before, Plan after) {
+        this.before = before;
+        this.after = after;
+        rereads = !trustOfAll(before).equals(trustOfAll(after))
+                || anyKind((old, now) -> !old.reading(old.width).equals(now.reading(old.width)));
+        if (rereads
+                || before.atlas.lastRound != after.atlas.lastRound
+                || anyKind((old, now) -> !old.speaking().equals(now.speaking()))) {
+            tables.set(0, after.rels.size());
+            from = Tau.NONE;
+        } else {
+            compareRules();
         }
-        tables.set(0, rereads ? plan.rels.size() : 0);
-        return new Concern(rereads, tables);
     }
 
-    /** Each rule, as all that it asks of the network, with the tables that it reads. */
-    private static Map<Object, BitSet> rules(Plan plan, boolean isNew) {
-        Atlas atlas = plan.atlas;
-        Map<Object, BitSet> rules = new HashMap<>();
-        for (Rule rule : plan.rules) {
-            List<Object> facts = new ArrayList<>(List.of(rule.number, rule.changed, atlas.isCyclic(rule)));
-            for (Target target : rule.targets) {
-                facts.addAll(Arrays.asList(
-                        target.wholes,
-                        target.distrusted,
-                        target.isCounted,
-                        target.circularGuards,
-                        atlas.supports(target.table, rule.tables[target.anchor]),
-                        atlas.naming(target.table)));
-                facts.add(isNew && rule.changed.isBefore(plan.since) && atlas.leadsElsewhere(target));
-                Arrays.stream(target.spots)
-                        .forEach(spot -> facts.add(spot != null && atlas.carries(rule.place(spot), target.table)));
+    /** Whether the same events may now make other rows, as after a change of trust. */
+    public boolean rereads() {
+        return rereads;
+    }
+
+    /** Whether other transactions may have to be held. */
+    public boolean rechecks() {
+        return rereads
+                || anyKind((old, now) -> !old.table.checks().equals(now.table.checks()))
+                || !strictOrder(before).equals(strictOrder(after));
+    }
+
+    /** Whether a table has gained a column. */
+    public boolean widens() {
+        return anyKind((old, now) -> now.width > old.width);
+    }
+
+    /** The kinds of item whose speakers may have something else to say. */
+    public List<Rel> speakers() {
+        return tables.stream().mapToObj(after.rels::get).toList();
+    }
+
+    /** The earliest tau at which they may. */
+    public Tau from() {
+        return from;
+    }
+
+    /** By peer: the numbers of the mappings that have selected something for it which they no longer do, not even in the past. */
+    public Map<Integer, BitSet> withdrawn() {
+        Map<Integer, BitSet> withdrawn = new HashMap<>();
+        for (Wiring.Wired old : before.wiring.all) {
+            if (old.peer() != after.self
+                    && after.wiring.all.stream().noneMatch(now -> isSame(old.version(), now.version()))) {
+                withdrawn
+                        .computeIfAbsent(old.peer(), _ -> new BitSet())
+                        .set(old.version().number());
             }
-            BitSet read = new BitSet();
-            rule.body.forEach(atom -> read.set(plan.rel(atom.table().name()).index));
-            rules.put(facts, read);
         }
-        return rules;
+        return withdrawn;
+    }
+
+    private static boolean isSame(Version one, Version other) {
+        return one.number() == other.number()
+                && one.from().equals(other.from())
+                && one.mapping().text().equals(other.mapping().text());
+    }
+
+    private boolean anyKind(BiPredicate<Rel, Rel> differ) {
+        return before.rels.stream().anyMatch(old -> differ.test(old, after.rels.get(old.index)));
+    }
+
+    private static Object trustOfAll(Plan plan) {
+        return plan.atlas.trusts.asSeenFrom(plan.peers.get(plan.self));
+    }
+
+    private static Object strictOrder(Plan plan) {
+        return plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder();
+    }
+
+    private void compareRules() {
+        Map<Object, Rule> unmatched = new HashMap<>();
+        before.wiring.all.forEach(old -> unmatched.put(facts(old.rule(), before.atlas), old.rule()));
+        for (Wiring.Wired each : after.wiring.all) {
+            Rule now = each.rule();
+            Rule old = unmatched.remove(facts(now, after.atlas));
+            if (old == null || now.targets.stream().anyMatch(head -> after.atlas.leadsElsewhere(head, before.atlas))) {
+                note(now, now.version.from());
+            } else if (!old.version.until().equals(now.version.until())) {
+                note(now, now.version.until());
+            }
+        }
+        unmatched.values().forEach(old -> note(old, old.version.from()));
+    }
+
+    private void note(Rule rule, Tau since) {
+        rule.body.forEach(atom -> tables.set(after.rel(atom.table().name()).index));
+        from = Tau.min(from, since);
+    }
+
+    /** A rule, but for its end, with all that it asks of the network. */
+    private static Object facts(Rule rule, Atlas atlas) {
+        List<Object> facts = new ArrayList<>(List.of(
+                rule.number,
+                rule.added,
+                rule.changed,
+                rule.mapping.text(),
+                // Placeholders are named after these.
+                rule.mapping.name(),
+                rule.mapping.variables(),
+                rule.driver,
+                atlas.isCyclic(rule)));
+        rule.targets.forEach(target -> facts.add(facts(target, atlas)));
+        return facts;
+    }
+
+    private static Object facts(Target target, Atlas atlas) {
+        Rule rule = target.rule;
+        Table table = target.atom.table();
+        return Arrays.asList(
+                target.wholes,
+                target.distrusted,
+                target.isCounted,
+                target.circularGuards,
+                table.key().stream().map(table.columns()::get).toList(),
+                table.uniques(),
+                table.foreignKeys(),
+                IntStream.range(0, table.columns().size())
+                        .filter(c ->
+                                atlas.mayBeUnknown(target.table, c) || atlas.isCopiedWithinItsPeer(target.table, c))
+                        .boxed()
+                        .toList(),
+                atlas.recursion.deduces(target.id),
+                atlas.recursion.paces(target.id),
+                atlas.supports(target.table, rule.tables[target.anchor]),
+                atlas.naming(target.table),
+                Arrays.stream(target.spots)
+                        .map(spot -> spot != null && atlas.carries(rule.place(spot), target.table))
+                        .toList());
     }
 }

@@ -12,9 +12,9 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Grants;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
 import org.crosswalk.plan.OldNames;
 import org.crosswalk.value.Expression;
 import org.crosswalk.value.Tau;
@@ -40,8 +40,6 @@ public final class Rel {
         private List<Expression> functions = List.of();
         /** For an index that is not by columns. */
         private @Nullable Function<State, List<Value>> lister;
-
-        private @Nullable Access earlier;
 
         public Access(Rel rel, int[] columns, int number) {
             this.rel = rel;
@@ -79,15 +77,6 @@ public final class Rel {
 
         /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
         public List<List<Value>> entries(List<Value> key, State state) {
-            return state.txn.isAtLeast(rel.since) || earlier == null
-                    ? entriesNow(key, state)
-                    : java.util.stream.Stream.concat(
-                                    entriesNow(key, state).stream(), earlier.entries(key, state).stream())
-                            .distinct()
-                            .toList();
-        }
-
-        private List<List<Value>> entriesNow(List<Value> key, State state) {
             if (lister != null) {
                 List<Value> listed = lister.apply(state);
                 return listed.isEmpty()
@@ -169,10 +158,6 @@ public final class Rel {
     /** It drives a recursion through other peers, to which it therefore speaks in every round. */
     public boolean isEager;
 
-    /** Its edition's stamp, and the same kind of item in the edition before, or null. */
-    final Tau since;
-
-    public final @Nullable Rel earlier;
     final Atlas atlas;
     final Authors authors;
     final int peer;
@@ -201,13 +186,13 @@ public final class Rel {
     /** The tables of this peer whose rows get out only as copies in this one. */
     final BitSet soleSources = new BitSet();
 
-    /** What each index is by, in the order in which editions have first asked for them. */
-    private final List<Object> indexes;
+    /** What each of its indexes on this disk is by, or has been. A position is the number of that index. */
+    private final List<String> indexes;
 
-    private final BitSet heeded;
-    private int[] ranks = {};
-    private Taint distrusted = Taint.NONE;
-    private final BitSet acceptedDeleters = new BitSet();
+    private final Grants heeded;
+    private final int[] ranks;
+    private final Taint distrusted;
+    private final Grants accepted;
 
     Rel(
             Atlas atlas,
@@ -218,13 +203,14 @@ public final class Rel {
             Table table,
             int[] key,
             int width,
-            Tau since,
-            @Nullable Rel earlier) {
-        this.since = since;
+            List<String> indexes) {
         this.names = names;
-        heeded = atlas.heededAt(peer);
-        this.earlier = earlier;
-        indexes = new ArrayList<>(earlier == null ? List.of() : earlier.indexes);
+        this.indexes = new ArrayList<>(indexes);
+        String self = atlas.peerName(peer);
+        heeded = atlas.trusts.heededAt(self);
+        ranks = id < 0 ? new int[0] : atlas.trusts.ranks(self, table.name());
+        distrusted = id < 0 ? Taint.NONE : atlas.trusts.distrusted(self, table.name());
+        accepted = id < 0 ? Grants.NONE : atlas.trusts.accepted(self, table.name());
         this.atlas = atlas;
         authors = new Authors(atlas);
         this.peer = peer;
@@ -264,9 +250,7 @@ public final class Rel {
                 tables |= 1L << reader;
             }
         }
-        return earlier == null || Tau.max(one.txn, other.txn).isAtLeast(since)
-                ? tables
-                : tables | earlier.concerned(key, one, other);
+        return tables;
     }
 
     /** What an earlier release may have called the id of a row. */
@@ -341,54 +325,62 @@ public final class Rel {
                 return known;
             }
         }
-        accesses.add(new Access(this, columns, isPrefix ? -1 : number(List.of(Arrays.toString(columns), functions))));
+        accesses.add(new Access(this, columns, isPrefix ? -1 : number(Arrays.toString(columns) + functions)));
         accesses.getLast().functions = functions;
         return accesses.getLast();
     }
 
-    private int number(Object index) {
+    private int number(String index) {
         if (!indexes.contains(index)) {
             indexes.add(index);
         }
         return indexes.indexOf(index);
     }
 
-    /** A late transaction still runs under an earlier edition. */
-    void keepEarlierIndexes() {
-        if (earlier == null) {
-            return;
-        }
-        for (Access old : earlier.accesses) {
-            Access same = old.lister == null
-                    ? access(old.columns, old.functions, old.number < 0)
-                    : accesses.stream()
-                            .filter(access -> access.number == old.number)
-                            .findFirst()
-                            .orElseThrow();
-            same.isWatched |= old.isWatched;
-            same.earlier = old;
-            speaksHere |= earlier.speaksHere;
-            speaksAbroad |= earlier.speaksAbroad;
-        }
+    /** To be given to the next plan for this disk. An index that has gone out of use loses its name, since it is no longer kept up. */
+    public List<String> indexes() {
+        return IntStream.range(0, indexes.size())
+                .mapToObj(number ->
+                        accesses.stream().anyMatch(access -> access.number == number) ? indexes.get(number) : "")
+                .toList();
     }
 
-    public Rel at(Tau tau) {
-        return tau.isAtLeast(since) || earlier == null ? this : earlier.at(tau);
-    }
-
-    /** All that decides which rows its events make. */
-    Object reading() {
+    /** All that decides which rows its events make, if they have only so many columns. A new field that does belongs here. */
+    Object reading(int columns) {
         return Arrays.asList(
                 IntStream.range(0, ranks.length)
                         .filter(peer -> ranks[peer] != 0)
                         .mapToObj(peer -> List.of(peer, ranks[peer]))
                         .toList(),
                 distrusted,
-                acceptedDeleters,
+                accepted,
                 Arrays.toString(naming),
                 isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
-                IntStream.range(0, width).filter(c -> mayBeUnknown[c]).boxed().toList(),
-                IntStream.range(0, width).filter(c -> isCircling[c]).boxed().toList());
+                canMove,
+                table.columns().subList(0, columns),
+                table.uniques(),
+                table.foreignKeys(),
+                marked(mayBeUnknown),
+                marked(isCircling));
+    }
+
+    /** All else of it that a speaker's words depend on. */
+    Object speaking() {
+        return List.of(
+                marked(isRead),
+                isEager,
+                soleSources,
+                IntStream.range(0, width)
+                        .filter(column -> inheritors[column].length > 0)
+                        .mapToObj(column -> column + Arrays.toString(inheritors[column]))
+                        .toList());
+    }
+
+    private static List<Integer> marked(boolean[] columns) {
+        return IntStream.range(0, columns.length)
+                .filter(c -> columns[c])
+                .boxed()
+                .toList();
     }
 
     Access listing(String name, Function<State, List<Value>> lister) {
@@ -396,25 +388,6 @@ public final class Rel {
         accesses.getLast().lister = lister;
         accesses.getLast().isWatched = true;
         return accesses.getLast();
-    }
-
-    void trust(Trust trust, List<String> peers) {
-        int[] all = peers.stream()
-                .mapToInt(origin -> trust.rank(table.name(), origin))
-                .toArray();
-        if (earlier != null) {
-            for (int origin : atlas.kept().toArray()) {
-                all[origin] = earlier.rank(Tau.stamp(2, origin));
-                distrusted = earlier.distrusted.has(origin) ? distrusted.with(atlas.taint(origin)) : distrusted;
-            }
-        }
-        ranks = Arrays.stream(all).anyMatch(rank -> rank != 0) ? all : new int[0];
-        for (int origin = 0; origin < all.length; origin++) {
-            distrusted = trust.distrusts(table.name(), peers.get(origin))
-                    ? distrusted.with(atlas.taint(origin))
-                    : distrusted;
-            acceptedDeleters.set(origin, trust.acceptsDeletes(table.name(), peers.get(origin)));
-        }
     }
 
     public int rank(Tau author) {
@@ -429,11 +402,11 @@ public final class Rel {
 
     /** Whether anybody further on may accept the deletes of this transaction's origin. */
     boolean isHeeded(Tau stamp) {
-        return heeded.get(stamp.origin());
+        return heeded.covers(stamp);
     }
 
     boolean acceptsDeletesOf(Tau stamp) {
-        return acceptedDeleters.get(stamp.origin());
+        return accepted.covers(stamp);
     }
 
     /** A total order, the strongest first. */

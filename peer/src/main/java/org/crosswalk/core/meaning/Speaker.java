@@ -51,6 +51,7 @@ public final class Speaker {
     /** It is a binding whose reasons do not count in this round. */
     boolean isDoubted;
 
+    private final Rules rules;
     private final boolean isLocal;
     private List<Given> claims = List.of();
     private final Map<Object, Integer> places = new HashMap<>();
@@ -63,24 +64,19 @@ public final class Speaker {
 
     /** An item has two speakers: one for the rules that lead to its own peer, and one for the rest. */
     public Speaker(Plan plan, World world, Rel rel, List<Value> key, boolean isLocal, Tau txn) {
-        this.plan = plan.at(txn);
-
-        this.rel = rel.at(txn);
+        this.plan = plan;
+        rules = plan.rulesAt(txn);
+        this.rel = rel;
         this.key = key;
         this.isLocal = isLocal;
         this.txn = txn;
-        tables = new Tables(this.plan, world);
+        tables = new Tables(plan, world);
     }
 
     /** {@code last} is what it said in the round before, and {@code settled} what it said before this transaction. */
     public Said step(Said settled, Said last, int round) {
-        if (txn.isBefore(plan.since)) {
-            return last;
-        }
-        told = plan.earlier == null
-                ? settled.told()
-                : settled.told().stream().filter(one -> plan.feeds(one.peer())).toList();
-        frozen = plan.keepsAny() ? settled.claims().stream().filter(plan::keeps).toList() : List.of();
+        told = rules.stillTold(settled.told());
+        frozen = rules.kept(settled.claims());
         lastRound = last.claims();
         Doubt doubt = isLocal && rel.isBindings && Unknown.isNameless(key.getFirst())
                 ? Doubt.ofLag(last.lag())
@@ -285,7 +281,7 @@ public final class Speaker {
         boolean mayLinger = merged == null && rel.isParent && !lives.isEmpty() && !lives.getFirst().isDeleted;
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
         if (driver != null) {
-            for (Join join : plan.joins(driver, isLocal, now)) {
+            for (Join join : rules.joins(driver, isLocal, now)) {
                 for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
                         ? List.<Match>of()
                         : matches(join, driver, now)) {
@@ -323,8 +319,8 @@ public final class Speaker {
         Image asThen = then.resolved(
                 life.isDeleted && then.current(ghost) instanceof Image last ? ghost.withEntriesOf(last) : ghost);
         boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
-        List<Join> joins = new ArrayList<>(plan.joins(asThen, isLocal, then));
-        plan.joinsOfGhosts(rel, isLocal).stream()
+        List<Join> joins = new ArrayList<>(rules.joins(asThen, isLocal, then));
+        rules.joinsOfGhosts(rel, isLocal).stream()
                 .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
                 .forEach(joins::add);
         joins.forEach(join -> recall(now, then, isLate ? now : then, join, asThen, life));
@@ -333,7 +329,7 @@ public final class Speaker {
         if (life.isHidden
                 && then.current(ghost) instanceof Image last
                 && !Arrays.equals(last.values(), asThen.values())) {
-            plan.joins(last, isLocal, then).forEach(join -> recall(now, then, then, join, last, life));
+            rules.joins(last, isLocal, then).forEach(join -> recall(now, then, then, join, last, life));
         }
     }
 
@@ -404,7 +400,7 @@ public final class Speaker {
 
     /** Tells a guarded mapping's target of each subject for which the guard is open. */
     private void scout(Image row) {
-        for (Plan.Scout scout : plan.scouts(rel, key)) {
+        for (Rules.Scout scout : rules.scouts(rel, key)) {
             Value subject = row.values()[scout.column()];
             if (scout.parent() != null) {
                 List<Image> parents = tables.find(scout.parent().byKey, List.of(subject));

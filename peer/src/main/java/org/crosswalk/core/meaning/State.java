@@ -76,8 +76,7 @@ public final class State {
         return after == before || before <= 0 ? -1 : after <= 0 ? END : after < few ? LEAVE : -1;
     }
 
-    public State next(Rel latest, Tau tau, long source, int kind, Claim body) {
-        Rel rel = latest.at(tau);
+    public State next(Rel rel, Tau tau, long source, int kind, Claim body) {
         State next = copyFor(rel, tau.txn());
         Statement old = statementOf(source);
         switch (kind) {
@@ -344,11 +343,7 @@ public final class State {
 
     /** Whether no rule can tell the two apart. */
     public boolean looksLike(State other, Rel rel) {
-        return Objects.equals(name(), other.name())
-                && looksLike(other, rel, rel.isRead)
-                && (Tau.max(txn, other.txn).isAtLeast(rel.since)
-                        || rel.earlier == null
-                        || looksLike(other, rel.earlier));
+        return Objects.equals(name(), other.name()) && looksLike(other, rel, rel.isRead);
     }
 
     /** For a mapping that reads only these columns. It sees a name only where there is no row. */

@@ -26,7 +26,7 @@ public final class Recursion {
     private final Map<Column, Set<Column>> alike = new HashMap<>();
 
     /** {@code fed} has for each table those that mappings lead to from it. */
-    Recursion(Atlas atlas, List<Target> targets, BitSet[] fed) {
+    Recursion(List<Target> targets, BitSet[] fed) {
         this.fed = fed;
         List<Target> cyclic = targets.stream()
                 .filter(target -> !inside(target, fed).isEmpty())
@@ -34,8 +34,10 @@ public final class Recursion {
         inventions = new Inventions(
                 cyclic.stream().map(target -> target.rule).distinct().toList());
         List<Target> plain = cyclic.stream().filter(Recursion::isPlain).toList();
-        BitSet[] near = atlas.closure(plain.stream().filter(Recursion::isLocal).toList(), target -> target.rule.tables);
-        BitSet[] far = atlas.closure(
+        BitSet[] near = Closures.of(
+                fed.length, plain.stream().filter(Recursion::isLocal).toList(), target -> target.rule.tables);
+        BitSet[] far = Closures.of(
+                fed.length,
                 plain,
                 target -> target.rule
                         .atoms()

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What can be told about a mapping from its text alone. */
 public final class Rule {
+    public final Version version;
     public final int number;
     public final Mapping mapping;
     /** The editions that added it, and that last changed its text. */
@@ -52,11 +53,12 @@ public final class Rule {
     private final Map<Integer, Set<Integer>> sharedKeys = new HashMap<>();
     private @Nullable Map<Integer, Set<Integer>> frontiers;
 
-    public Rule(int number, Mapping mapping, Atlas atlas) {
-        this.number = number;
-        this.mapping = mapping;
-        added = atlas.numbers.mappings.get(number).added();
-        changed = atlas.numbers.mappings.get(number).changed();
+    public Rule(Version version, Atlas atlas) {
+        this.version = version;
+        number = version.number();
+        mapping = version.mapping();
+        added = version.added();
+        changed = version.from();
         body = mapping.body();
         tables = body.stream()
                 .mapToInt(atom -> atlas.id(mapping.source(), atom.table()))

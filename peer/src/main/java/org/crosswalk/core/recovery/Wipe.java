@@ -11,8 +11,15 @@ import org.crosswalk.value.Tau;
 
 /** Begins a recovery: deletes all that can be computed again. */
 public final class Wipe {
-    private static final EnumSet<Space> KEPT =
-            EnumSet.of(Space.META, Space.LOG, Space.REQUEST, Space.ID_BLOCK, Space.DEPOSIT, Space.LOSS, Space.REPEAT);
+    private static final EnumSet<Space> KEPT = EnumSet.of(
+            Space.META,
+            Space.LOG,
+            Space.REQUEST,
+            Space.ID_BLOCK,
+            Space.DEPOSIT,
+            Space.LOSS,
+            Space.REPEAT,
+            Space.DEFINITION);
 
     private static final int DELETES_AT_ONCE = 10_000;
 

@@ -148,7 +148,7 @@ public final class Replay {
         List<State> states = new ArrayList<>(review.had());
         states.addAll(review.has());
         for (int i = 0; row.rel.speaksHere && i < states.size(); i++) {
-            if (plan.maySpeakHere(row.rel, row.key, states.get(i))) {
+            if (plan.speaksHere(row.rel, row.key, states.get(i))) {
                 local.wake(row.id, from, edit);
             }
         }

@@ -81,7 +81,7 @@ final class Rerun {
         settled = old.getFirst().said().settled();
         for (Tau next = from; !next.equals(Tau.NEVER); ) {
             replay.steps++;
-            next = step(side == Side.LOCAL || speaker.rel.at(next).isEager ? next : next.endOfHop(), horizon, isWary);
+            next = step(side == Side.LOCAL || speaker.rel.isEager ? next : next.endOfHop(), horizon, isWary);
         }
         keepUnconfirmed();
     }

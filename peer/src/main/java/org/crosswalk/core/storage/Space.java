@@ -26,6 +26,7 @@ public enum Space {
     NEED('j'),
     LINK('k'),
     OUTBOX('o'),
+    WITHDRAWAL('V'),
     DEBT('d'),
     STUCK('w'),
     PAGE('e'),

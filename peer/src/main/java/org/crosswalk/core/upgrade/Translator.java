@@ -38,7 +38,8 @@ final class Translator {
 
     Translator(Plan plan) {
         this.plan = plan;
-        origins = new OldOrigins(plan.at(Tau.NONE).peers);
+        origins = new OldOrigins(
+                plan.peers.subList(0, plan.network.editions().getFirst().peers().size()));
         String self = plan.peers.get(plan.self);
         for (String table : plan.network.peer(self).tables().keySet()) {
             tables.put(Ids.of(self + "." + table), plan.rel(table));

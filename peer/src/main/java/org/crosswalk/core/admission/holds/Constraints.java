@@ -69,8 +69,7 @@ public final class Constraints {
     public Constraints(Plan plan, Rows rows, Visibility visibility) {
         this.rows = rows;
         this.visibility = visibility;
-        List<Rel> tables = plan.rels.stream().filter(rel -> rel.hasRows).toList();
-        for (Rel rel : tables) {
+        for (Rel rel : plan.rels) {
             List<Columns> uniques = rel.table.uniques().stream()
                     .map(unique -> columns(rel, unique, 0))
                     .toList();
@@ -82,7 +81,7 @@ public final class Constraints {
                     new ArrayList<>(uniques)));
             of(rel).all.add(of(rel).key);
         }
-        for (Rel rel : tables) {
+        for (Rel rel : plan.tables) {
             for (Table.ForeignKey key : rel.table.foreignKeys()) {
                 Reference reference = new Reference(
                         columns(rel, key.columns(), 1), columns(plan.rel(key.parent()), key.parentColumns(), 0), key);

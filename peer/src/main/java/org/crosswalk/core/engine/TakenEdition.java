@@ -1,0 +1,68 @@
+package org.crosswalk.core.engine;
+
+import java.util.List;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.network.Network;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a disk remembers of the last edition that it was opened with.
+ *
+ * @param fingerprint of the numbers that the editions up to it have given out
+ * @param indexes for each kind of item, what its numbered indexes are by
+ */
+record TakenEdition(Tau stamp, long fingerprint, List<List<String>> indexes) {
+    static TakenEdition of(Plan plan) {
+        return new TakenEdition(
+                plan.network.since(),
+                plan.atlas.numbers.fingerprint(),
+                plan.rels.stream().map(Rel::indexes).toList());
+    }
+
+    /** Null for a disk that has taken none. */
+    static @Nullable TakenEdition read(Batch batch) {
+        if (!(batch.get(Space.DEFINITION.key()) instanceof byte[] record)) {
+            return null;
+        }
+        Decoder in = new Decoder(record);
+        return new TakenEdition(in.tau(), in.fixed64(), in.list(() -> in.list(in::text)));
+    }
+
+    void write(Batch batch) {
+        Encoder out = new Encoder().tau(stamp).fixed64(fingerprint);
+        batch.put(Space.DEFINITION.key(), out.list(indexes, names -> out.list(names, out::text)));
+    }
+
+    /** The program with which a disk is opened. It fails if that disk's log would be misread. */
+    static Plan planFor(Network network, Identity identity, Batch batch) {
+        TakenEdition taken = read(batch);
+        if (taken != null) {
+            var _ = taken.among(network);
+        }
+        return new Plan(
+                network,
+                identity.name(),
+                identity.networkKey(),
+                identity.peerKey(),
+                taken == null ? List.of() : taken.indexes);
+    }
+
+    /** This edition, which the network must have had. */
+    Network among(Network network) {
+        return network.editions().stream()
+                .filter(edition -> edition.since().equals(stamp)
+                        && Atlas.of(edition).numbers.fingerprint() == fingerprint)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "this peer's data was written under a definition that its network folder has not had."
+                                + " Copy .applied from a folder of this network that is up to date"));
+    }
+}

@@ -1,0 +1,269 @@
+package org.crosswalk.core.meaning;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.core.program.Version;
+import org.crosswalk.network.Mapping.Atom;
+import org.crosswalk.network.Mapping.Term;
+import org.crosswalk.value.Expression.Literal;
+import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.value.Value;
+
+/**
+ * Compiles the mappings that read one peer, and notes on its kinds of item what they need. A note holds for all time, since a late
+ * transaction still runs under the rules of its stamp.
+ */
+final class Wiring {
+    /**
+     * One text of a mapping, ready to run.
+     *
+     * @param peer its target
+     * @param ofGhosts its joins from the other tables whose ghosts recall it
+     */
+    record Wired(
+            Rule rule,
+            int peer,
+            Rel driver,
+            Join join,
+            List<Map.Entry<Rel, Join>> ofGhosts,
+            Map<Rules.Guarded, Rules.Scout> scouts) {
+        Version version() {
+            return rule.version;
+        }
+    }
+
+    /** By number, and then oldest first. None is dropped. */
+    final List<Wired> all;
+
+    /** The kinds of item that drive a rule on a cycle. */
+    final BitSet circling = new BitSet();
+    /** The heads on a cycle that compute a value from several. */
+    final BitSet computing = new BitSet();
+
+    private final Plan plan;
+    private final Atlas atlas;
+    private final List<Rule> rules = new ArrayList<>();
+
+    /** The plan need only have its kinds of item. */
+    Wiring(Plan plan) {
+        this.plan = plan;
+        atlas = plan.atlas;
+        for (Version version : atlas.numbers.versions()) {
+            if (plan.peer(version.mapping().source()) != plan.self) {
+                continue;
+            }
+            if (version.fate() == Fate.DROPPED) {
+                letTakeBack(version);
+            } else {
+                rules.add(new Rule(version, atlas));
+            }
+        }
+        Map<Integer, List<Target>> byTable = rules.stream()
+                .flatMap(rule -> rule.targets.stream())
+                .collect(Collectors.groupingBy(target -> target.table));
+        all = rules.stream().map(rule -> wire(rule, byTable)).toList();
+    }
+
+    /** What a dropped text's speakers have said is stored, and they take it back by being stepped. */
+    private void letTakeBack(Version dropped) {
+        for (Atom atom : dropped.mapping().body()) {
+            Rel rel = plan.rel(atom.table().name());
+            rel.speaksHere = true;
+            rel.speaksAbroad |= plan.peer(dropped.mapping().target()) != plan.self;
+        }
+    }
+
+    private Wired wire(Rule rule, Map<Integer, List<Target>> byTable) {
+        int peer = plan.peer(rule.mapping.target());
+        Rel driver = rel(rule, rule.driver);
+        for (Target target : rule.targets) {
+            target.complete(peer, atlas, sameWay(target, requireNonNull(byTable.get(target.table))));
+            driver.isEager |= peer != plan.self && atlas.recursion.paces(target.id);
+            noteTarget(target);
+            noteInheritor(target);
+        }
+        noteReads(rule);
+        if (peer == plan.self) {
+            noteSoleSource(rule);
+        }
+        boolean circles = atlas.isCyclic(rule) && !rule.deduces;
+        noteSpeaker(driver, peer, circles);
+        Join join = new Join(rule, rule.driver, plan);
+        List<Map.Entry<Rel, Join>> ofGhosts = new ArrayList<>();
+        for (int atom : rule.atoms().toList()) {
+            if (circles && atom != rule.driver && rule.targets.stream().anyMatch(target -> target.recalls(atom))) {
+                noteSpeaker(rel(rule, atom), peer, true);
+                ofGhosts.add(Map.entry(rel(rule, atom), new Join(rule, atom, plan)));
+            }
+        }
+        return new Wired(rule, peer, driver, join, ofGhosts, peer == plan.self ? Map.of() : scouts(rule, peer));
+    }
+
+    /** The heads that lead to the same table while this one does. */
+    private static List<Target> sameWay(Target target, List<Target> toItsTable) {
+        Version own = target.rule.version;
+        return toItsTable.stream()
+                .filter(other -> other.rule.version.from().isBefore(own.until())
+                        && own.from().isBefore(other.rule.version.until()))
+                .toList();
+    }
+
+    private Rel rel(Rule rule, int atom) {
+        return plan.rel(rule.body.get(atom).table().name());
+    }
+
+    private void noteSpeaker(Rel rel, int peer, boolean circles) {
+        rel.speaksHere |= peer == plan.self;
+        rel.speaksAbroad |= peer != plan.self;
+        circling.set(rel.index, circles || circling.get(rel.index));
+    }
+
+    private void noteTarget(Target target) {
+        if (!atlas.recursion.deduces(target.id)) {
+            Rel anchor = rel(target.rule, target.anchor);
+            anchor.targets = plus(anchor.targets, target.table);
+        }
+        if (atlas.isCyclic(target.rule)
+                && target.atom.terms().stream()
+                        .anyMatch(term -> term.value().slots().size() > 1)) {
+            computing.set(target.id);
+        }
+    }
+
+    private void noteInheritor(Target target) {
+        Arrays.stream(target.formulas)
+                .filter(Objects::nonNull)
+                .flatMap(formula -> formula.owners().stream())
+                .forEach(spot -> {
+                    Rel parent = rel(target.rule, spot.atom());
+                    if (!target.choosers.get(spot.atom()).isEmpty() && !parent.isName(spot.column())) {
+                        parent.inheritors[spot.column()] = plus(parent.inheritors[spot.column()], target.table);
+                    }
+                });
+    }
+
+    private static int[] plus(int[] tables, int table) {
+        return IntStream.concat(Arrays.stream(tables), IntStream.of(table))
+                .distinct()
+                .toArray();
+    }
+
+    /** A column whose variable stands nowhere else is not read. */
+    private void noteReads(Rule rule) {
+        List<Integer> uses = Stream.concat(
+                        Stream.concat(rule.body.stream(), rule.mapping.head().stream())
+                                .flatMap(atom -> atom.terms().stream())
+                                .map(Term::value),
+                        rule.mapping.conditions().stream())
+                .flatMap(term -> term.slots().stream())
+                .toList();
+        for (Atom atom : rule.body) {
+            for (Term term : atom.terms()) {
+                plan.rel(atom.table().name()).isRead[term.column()] |=
+                        !(term.value() instanceof Variable(int slot)) || Collections.frequency(uses, slot) > 1;
+                plan.rel(atom.table().name()).isCircling[term.column()] |= atlas.isCyclic(rule);
+            }
+        }
+    }
+
+    /** For a rule within the peer: it copies a table that no other rule reads. */
+    private void noteSoleSource(Rule rule) {
+        Target only = rule.targets.getFirst();
+        Rel copies = plan.rel(only.atom.table().name());
+        int source = rule.tables[only.anchor];
+        boolean isCopy = rule.targets.size() == 1
+                && only.anchor == rule.driver
+                && !only.gathers
+                && !only.combines
+                && rule.keepsKey(only)
+                && only.table != source;
+        long readings = rules.stream()
+                .filter(other -> other == rule || other.number != rule.number)
+                .flatMapToInt(other -> Arrays.stream(other.tables))
+                .filter(table -> table == source)
+                .count();
+        if (isCopy && !copies.isParent && readings == 1) {
+            copies.soleSources.set(source);
+        }
+    }
+
+    /** Empty unless the rule has a guard. */
+    private Map<Rules.Guarded, Rules.Scout> scouts(Rule rule, int peer) {
+        if (!(plan.heads(rule.number, rule.mapping)[0].guard instanceof Head.Guard guard)) {
+            return Map.of();
+        }
+        Rel rel = plan.rel(guard.atoms().getFirst().table().name());
+        List<Term> terms = guard.atoms().getFirst().terms();
+        Atom last = guard.atoms().getLast();
+        Rel parent = guard.atoms().size() == 1 ? null : plan.rel(last.table().name());
+        rel.speaksAbroad = true;
+        if (parent != null && parent.key.length != 1) {
+            return Map.of();
+        }
+        return Map.of(
+                new Rules.Guarded(
+                        rel,
+                        rel.keyPlace[terms.getLast().column()],
+                        guard.constant().value()),
+                new Rules.Scout(
+                        peer,
+                        terms.getFirst().column(),
+                        parent,
+                        last.terms().getLast().column()));
+    }
+
+    /** Notes what the remote speakers of each other table can tell of this one's rows. */
+    void findInterests(Rel rel) {
+        Interest[] interests = new Interest[plan.rels.size()];
+        plan.rels.stream()
+                .filter(reader -> reader != rel && reader.speaksAbroad)
+                .forEach(reader -> interests[reader.index] = interest(reader, rel));
+        rel.interests = interests;
+    }
+
+    private Interest interest(Rel reader, Rel rel) {
+        Interest interest = new Interest(rel);
+        for (Wired each : all) {
+            boolean isStarted =
+                    each.driver == reader || each.ofGhosts.stream().anyMatch(twin -> twin.getKey() == reader);
+            if (each.peer != plan.self && isStarted) {
+                each.rule.body.stream()
+                        .filter(atom -> plan.rel(atom.table().name()) == rel)
+                        .forEach(atom -> note(interest, rel, atom));
+            }
+            each.scouts.values().stream()
+                    .filter(scout -> scout.parent() == rel)
+                    .forEach(scout -> interest.isRead[scout.nameColumn()] = true);
+        }
+        return interest;
+    }
+
+    private static void note(Interest interest, Rel rel, Atom atom) {
+        List<Object> constant = null;
+        for (Term term : atom.terms()) {
+            interest.isRead[term.column()] |= rel.isRead[term.column()];
+            if (term.value() instanceof Literal(Value.Text text)
+                    && rel.keyPlace[term.column()] >= 0
+                    && !rel.mayBeUnknown[term.column()]) {
+                constant = List.of(rel.keyPlace[term.column()], text);
+            }
+        }
+        // Outside its key, a row that has moved has the edits of its former self.
+        interest.isInAll |= constant == null || atom.terms().stream().anyMatch(term -> rel.keyPlace[term.column()] < 0);
+        interest.constants.add(constant);
+    }
+}

@@ -1,0 +1,26 @@
+package org.crosswalk.core.program;
+
+import org.crosswalk.network.Mapping;
+import org.crosswalk.value.Tau;
+
+/**
+ * One text of a mapping, and the transactions that it runs for. The times of two versions with one number do not overlap, unless one is
+ * dropped.
+ *
+ * @param added since when a mapping with its number has run
+ * @param from the stamp of the first transaction or edition that it runs for
+ * @param until the edition that has ended it, or never
+ */
+public record Version(int number, Mapping mapping, Tau added, Tau from, Tau until, Fate fate) {
+    public boolean runsAt(Tau tau) {
+        return fate != Fate.DROPPED && tau.isAtLeast(from) && tau.isBefore(until);
+    }
+
+    Version with(Mapping same) {
+        return new Version(number, same, added, from, until, fate);
+    }
+
+    Version ended(Tau stamp, Fate ending) {
+        return new Version(number, mapping, added, from, Tau.min(until, stamp), ending);
+    }
+}

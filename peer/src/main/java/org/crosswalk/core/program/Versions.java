@@ -1,0 +1,164 @@
+package org.crosswalk.core.program;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import org.crosswalk.network.Coverage;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.value.Tau;
+
+/**
+ * Follows the mappings through a network's editions, and says when each text runs.
+ *
+ * <p>A new mapping runs from its edition on, so it sends nothing that had ended before. A text that goes is replaced if the mappings that
+ * stay give all that it gave. Otherwise it is kept or dropped, as the edition says. What comes in place of a dropped text takes over its
+ * time, so the rows that are still selected keep their history.
+ */
+final class Versions {
+    /** The two peers of a mapping, in its direction. */
+    record Ends(String source, String target) {
+        static Ends of(Mapping mapping) {
+            return new Ends(mapping.source(), mapping.target());
+        }
+    }
+
+    /** A mapping keeps its number while this stays. So a new filter sends only the difference. */
+    private record Name(String name, Ends ends, List<String> headTables) {
+        static Name of(Mapping mapping) {
+            return new Name(mapping.name(), Ends.of(mapping), Versions.headTables(mapping));
+        }
+    }
+
+    /** In the order in which the peers first had a mapping, and then oldest first. */
+    private final Map<Ends, List<Version>> byEnds = new LinkedHashMap<>();
+
+    private final Map<Name, Integer> numbers = new HashMap<>();
+    private int count;
+
+    /** Takes the next edition. Returns the peers whose mappings it changes. */
+    List<Ends> follow(Network edition) {
+        Map<Ends, List<Mapping>> written = edition.mappings().stream()
+                .collect(Collectors.groupingBy(Ends::of, LinkedHashMap::new, Collectors.toList()));
+        written.keySet().forEach(ends -> byEnds.computeIfAbsent(ends, _ -> new ArrayList<>()));
+        Set<Name> names = edition.mappings().stream().map(Name::of).collect(Collectors.toSet());
+        edition.mappings().forEach(mapping -> number(mapping, names));
+        boolean keepsRows = edition.edition() != null && edition.edition().keepsRows();
+        List<Ends> changed = new ArrayList<>();
+        byEnds.forEach((ends, versions) -> {
+            if (follow(versions, written.getOrDefault(ends, List.of()), edition.since(), keepsRows)) {
+                changed.add(ends);
+            }
+        });
+        return changed;
+    }
+
+    /** A mapping that has only been renamed keeps its number too. */
+    private void number(Mapping mapping, Set<Name> written) {
+        if (numbers.containsKey(Name.of(mapping))) {
+            return;
+        }
+        for (Version old : byEnds.getOrDefault(Ends.of(mapping), List.of())) {
+            Name former = Name.of(old.mapping());
+            if (old.fate() == Fate.IN_FORCE
+                    && !written.contains(former)
+                    && hasSameText(old.mapping(), mapping)
+                    && numbers.remove(former, old.number())) {
+                numbers.put(Name.of(mapping), old.number());
+                return;
+            }
+        }
+        numbers.put(Name.of(mapping), count++);
+    }
+
+    /** For one pair of peers. Returns whether a text or a name has changed. */
+    private boolean follow(List<Version> versions, List<Mapping> written, Tau stamp, boolean keepsRows) {
+        Map<Integer, Mapping> fresh = new LinkedHashMap<>();
+        written.forEach(mapping -> fresh.put(numbers.get(Name.of(mapping)), mapping));
+        boolean isChanged = false;
+        for (int i = 0; i < versions.size(); i++) {
+            Version old = versions.get(i);
+            if (old.fate() != Fate.IN_FORCE) {
+                continue;
+            }
+            if (fresh.get(old.number()) instanceof Mapping now && hasSameText(old.mapping(), now)) {
+                isChanged |= !now.name().equals(old.mapping().name());
+                versions.set(i, old.with(now));
+                fresh.remove(old.number());
+            } else {
+                isChanged = true;
+                Fate uncovered = keepsRows ? Fate.KEPT : Fate.DROPPED;
+                versions.set(
+                        i, old.ended(stamp, Coverage.isCovered(old.mapping(), written) ? Fate.REPLACED : uncovered));
+            }
+        }
+        List<Version> dropped = drop(versions, written, stamp);
+        fresh.forEach((number, mapping) -> begin(versions, number, mapping, stamp, dropped));
+        return isChanged || !fresh.isEmpty();
+    }
+
+    /** Returns all that this edition drops. An earlier text goes with the one that had replaced it. */
+    private static List<Version> drop(List<Version> versions, List<Mapping> written, Tau stamp) {
+        List<Version> dropped = new ArrayList<>(versions);
+        dropped.removeIf(old -> old.fate() != Fate.DROPPED || !old.until().equals(stamp));
+        List<Mapping> staying = new ArrayList<>(written);
+        versions.stream().filter(old -> old.fate() == Fate.KEPT).forEach(old -> staying.add(old.mapping()));
+        for (int i = 0; i < versions.size() && !dropped.isEmpty(); i++) {
+            Version old = versions.get(i);
+            if (old.fate() == Fate.REPLACED && !Coverage.isCovered(old.mapping(), staying)) {
+                versions.set(i, old.ended(stamp, Fate.DROPPED));
+                dropped.add(old);
+            }
+        }
+        return dropped;
+    }
+
+    /** It takes over the time of the dropped texts that wrote one of its tables, and its own if it is put back. */
+    private static void begin(List<Version> versions, int number, Mapping mapping, Tau stamp, List<Version> dropped) {
+        List<Version> own =
+                versions.stream().filter(old -> old.number() == number).toList();
+        Tau from = dropped.stream()
+                .filter(old -> !Collections.disjoint(headTables(old.mapping()), headTables(mapping)))
+                .map(Version::from)
+                .reduce(
+                        !own.isEmpty() && own.getLast().fate() == Fate.DROPPED
+                                ? own.getLast().from()
+                                : stamp,
+                        Tau::min);
+        versions.replaceAll(
+                old -> old.number() == number && old.until().isAfter(from) ? old.ended(stamp, Fate.DROPPED) : old);
+        Tau added = versions.stream()
+                .filter(old -> old.number() == number && old.fate() == Fate.REPLACED)
+                .filter(old -> old.until().equals(from))
+                .map(Version::added)
+                .reduce(from, Tau::min);
+        versions.add(new Version(number, mapping, added, from, Tau.NEVER, Fate.IN_FORCE));
+    }
+
+    /** By number, and then oldest first. Each is laid on its tables as they last were. */
+    List<Version> all(BiFunction<String, String, Table> tables) {
+        return byEnds.values().stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(Version::number))
+                .map(version -> version.fate() == Fate.IN_FORCE
+                        ? version
+                        : version.with(version.mapping().on(tables)))
+                .toList();
+    }
+
+    private static List<String> headTables(Mapping mapping) {
+        return mapping.head().stream().map(atom -> atom.table().name()).toList();
+    }
+
+    private static boolean hasSameText(Mapping one, Mapping other) {
+        return one.text().equals(other.text());
+    }
+}
