@@ -138,7 +138,7 @@ public final class HiddenMatches {
         return exceptions;
     }
 
-    /** The sum is too low if the end of a match shows while its start is held. Only the members can tell that. */
+    /** The sum is too low if the end of a match shows while its start is held. So each member is counted by itself, and never below zero. */
     private boolean hasShownMember(Hidden hidden) {
         if (!visibility.hasHolds() || batch.get(endedKey(hidden.tally)) == null) {
             return false;
@@ -151,7 +151,7 @@ public final class HiddenMatches {
                     ? entry.sum() > 0
                     : visibility.isHeld(visibility.writer(txn, hidden.feed)) || isPending(txn, hidden.tally);
             if (!isHidden) {
-                shown.merge(entry.member(), entry.sum(), Long::sum);
+                shown.put(entry.member(), Math.max(0, shown.getOrDefault(entry.member(), 0L) + entry.sum()));
             }
         }
         return shown.values().stream().anyMatch(matches -> matches > 0);

@@ -16,6 +16,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.tracing.Explainer;
 import org.crosswalk.engine.Conflicts;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
@@ -283,8 +284,8 @@ public final class ThirdEngine implements Engine {
                 isOffline,
                 core.holds.count() + core.gate.count(),
                 core.meta.placeholders,
-                core.recovery.repeatedRequests(),
-                new Explainer(core).orphans(),
+                explainer().collisions(core.recovery.repeatedRequests()),
+                explainer().orphans(),
                 core.replay.stopped(),
                 core.delivery.deposits.onOneDisk(),
                 core.delivery.deposits.lostWith(),
@@ -306,12 +307,18 @@ public final class ThirdEngine implements Engine {
     public Explanation why(Table table, List<Value> key) {
         return core.meta.isRecovering
                 ? new Explanation(table, key, null, List.of(), List.of())
-                : new Explainer(core).why(table, key);
+                : explainer().why(table, key);
     }
 
     @Override
     public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
-        throw new UnsupportedOperationException("conflicts are not supported");
+        return core.meta.isRecovering
+                ? new Conflicts(List.of(), 0, null)
+                : explainer().conflicts(table, afterKey);
+    }
+
+    private Explainer explainer() {
+        return new Explainer(core.plan, core.batch, core.rows, core.visibility);
     }
 
     @Override

@@ -42,6 +42,7 @@ public enum Space {
     HERALD('g'),
     HOLD('h'),
     SPILL('S'),
+    COLLISION('C'),
     ENDED_MATCH('M'),
     STEP('s');
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
@@ -36,6 +37,7 @@ public final class Holds {
     private final Trial trial;
     private final Settlement settlement;
     private final StepMaker stepMaker;
+    private final Collisions collisions;
 
     public Holds(Plan plan, Batch batch, Meta meta, Rows rows, Visibility visibility, Steps steps) {
         this.plan = plan;
@@ -50,6 +52,7 @@ public final class Holds {
         trial = new Trial(plan, batch, rows, visibility, constraints, related, standing);
         StrictOrder strictOrder = new StrictOrder(batch, rows, visibility, standing, trial);
         settlement = new Settlement(rows, visibility, constraints, related, standing, trial, strictOrder, this::finder);
+        collisions = new Collisions(batch, visibility);
         stepMaker = new StepMaker(batch, meta, visibility, trial, steps);
     }
 
@@ -154,6 +157,7 @@ public final class Holds {
         List<Fault> faults = new ArrayList<>();
         for (TrialRow item : trial.refresh()) {
             meta.placeholders += StepMaker.placeholders(item.now());
+            collisions.review(item.row);
             Arrays.stream(Fault.Kind.values()).forEach(kind -> finder.find(kind, item, faults));
         }
         faults.forEach(fault -> faulty.add(fault.row().id));
@@ -163,6 +167,7 @@ public final class Holds {
 
     private void settle(List<PendingWrite> writes) {
         stepMaker.publish(writes, settlement.settle(writes));
+        trial.rows().forEach(item -> collisions.review(item.row));
         trial.end();
     }
 }
