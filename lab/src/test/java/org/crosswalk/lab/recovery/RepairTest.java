@@ -1,0 +1,79 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.store.Batch;
+import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A relay with a few thousand rows loses its disk, so that its recovery takes many turns. */
+@Tag("third")
+class RepairTest {
+    private static final int ROWS = 4_000;
+
+    /** Only exams with negative ids have a second way to south. */
+    private final Exams net = new Exams("north>relay relay>south north>south?i<0");
+
+    RepairTest() {
+        net.cluster.commit(
+                "north",
+                null,
+                IntStream.rangeClosed(1, ROWS).mapToObj(this::exam).toList());
+        net.cluster.runUntilQuiet();
+    }
+
+    private Edit exam(int id) {
+        return new Edit.Insert(net.table("north", "exam"), Map.of(0, new Value.Int(id)));
+    }
+
+    @Test
+    void aTransactionThatCrossesTheResendShowsWhole() {
+        Host south = net.host("south");
+        net.host("relay").wipe();
+        net.host("relay").start();
+        for (int ms = 1; ms <= 300; ms++) {
+            List<Edit> pair = List.of(exam(ROWS + ms), exam(-ms));
+            net.cluster.after(ms, () -> net.cluster.submit("north", null, pair, _ -> {}));
+        }
+
+        assertThat(net.cluster.runUntil(() -> showsAHalf(south), 20_000)).isFalse();
+        assertThat(net.count("south", "exam")).isEqualTo(ROWS + 600);
+    }
+
+    private static boolean showsAHalf(Host host) {
+        Map<List<Value>, List<Value>> exams = host.tables().rows("exam");
+        return IntStream.rangeClosed(1, 300)
+                .anyMatch(n -> exams.containsKey(List.of(new Value.Int(-n)))
+                        != exams.containsKey(List.of(new Value.Int(ROWS + n))));
+    }
+
+    @Test
+    void aRepairThatChangesNothingWritesNoRowAtANeighbour() {
+        Engine south = net.host("south").engine();
+        long lastStep = south.lastStep();
+        List<String> before = storedRows();
+
+        net.wipe("relay");
+
+        assertThat(net.count("relay", "exam")).isEqualTo(ROWS);
+        assertThat(south.lastStep()).isEqualTo(lastStep);
+        assertThat(storedRows().equals(before)).isTrue();
+    }
+
+    private List<String> storedRows() {
+        List<String> rows = new ArrayList<>();
+        new Batch(net.host("south").disk())
+                .forEach(Space.ROW.key(), (_, row) -> rows.add(HexFormat.of().formatHex(row)));
+        return rows;
+    }
+}
