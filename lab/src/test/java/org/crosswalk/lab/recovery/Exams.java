@@ -31,7 +31,10 @@ final class Exams {
 
     /** It can later run any definition whose arrows join no other peers than these do. */
     Exams(String arrows) {
-        peers = Splitter.onPattern("[ >]").splitToStream(arrows).distinct().toList();
+        peers = Splitter.onPattern("[ >]")
+                .splitToStream(arrows.replaceAll("\\?\\S*", ""))
+                .distinct()
+                .toList();
         cluster = new Cluster(network(arrows), 1, Timing.USUAL, new Observer() {});
         cluster.startAll();
         cluster.runUntilQuiet();

@@ -17,6 +17,7 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Receipt;
 import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A peer that has lost its disk is ready only when it shows all that it showed before. */
@@ -26,6 +27,7 @@ class FirstReadTest {
     private int lastId;
 
     @Test
+    @Tag("both")
     void aLeafWaitsForTheSealsThatItsBusyNeighbourWithholds() {
         for (int seed = 0; seed < SEEDS; seed++) {
             Cluster cluster = start(seed, "east", "hub", "hub", "leaf");
@@ -40,6 +42,7 @@ class FirstReadTest {
     }
 
     @Test
+    @Tag("both")
     void aPeerWaitsForTheRepairOfANeighbourThatRecoversWithIt() {
         for (int seed = 0; seed < SEEDS; seed++) {
             Cluster cluster = start(seed, "east", "hub", "hub", "leaf");
@@ -53,6 +56,7 @@ class FirstReadTest {
     }
 
     @Test
+    @Tag("both")
     void whatShowedInSpiteOfAnAbsentPeerOutlivesEveryNeighboursDisk() {
         Cluster cluster = start(0, "east", "away", "east", "a", "east", "b", "away", "a", "a", "north", "b", "north");
         cluster.setCut("east", "away", true);
@@ -84,6 +88,7 @@ class FirstReadTest {
 
     /** The disk is lost before a neighbour has the note that the exam shows, so at first north holds it. */
     @Test
+    @Tag("both")
     void aPeerWaitsForAnOutageThatIsHealing() {
         Cluster cluster = start(0, "east", "away", "east", "north", "away", "north", "north", "east");
         cluster.setCut("east", "away", true);

@@ -3,11 +3,13 @@ package org.crosswalk.lab.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.lab.sim.MemoryStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A transaction counts as kept only while a neighbour has it on its present disk, and whoever has it gives it back. */
 class KeepersTest {
     @Test
+    @Tag("both")
     void aFormerNeighbourGivesTheLogBack() {
         Exams net = new Exams("north>south west>north");
         net.host("west").kill();
@@ -28,6 +30,7 @@ class KeepersTest {
     }
 
     @Test
+    @Tag("both")
     void aNeighbourThatHasRecoveredUnseenIsSentTheLogAgain() {
         Exams net = new Exams("field>north north>south");
         net.enter("field", "exam", 3);
@@ -46,6 +49,7 @@ class KeepersTest {
     }
 
     @Test
+    @Tag("both")
     void aBackupDoesNotVouchForANeighbourThatHasLostItsDiskSince() {
         Exams net = new Exams("north>south east>north");
         net.host("east").kill();
@@ -66,6 +70,7 @@ class KeepersTest {
     }
 
     @Test
+    @Tag("both")
     void peersThatRecoverTogetherGetEachOthersLogsAgain() {
         Exams net = new Exams("north>east north>west");
         net.enter("north", "exam", 2);
@@ -80,6 +85,7 @@ class KeepersTest {
     }
 
     @Test
+    @Tag("both")
     void newEditsCountOnTopOfThoseThatANeighbourHasLost() {
         Exams net = new Exams("north>south");
         net.enter("north", "exam", 5);

@@ -45,7 +45,7 @@ final class Sweep {
         List<Change> changes = new ArrayList<>();
         List<Row> page = rows.page(plan.rels.get(table), lastDone, limit);
         page.forEach(row -> replay.retract(row, feed -> feed == link.eventFeed(), changes));
-        lastDone = page.size() < limit ? null : page.getLast().id;
+        lastDone = page.isEmpty() ? null : page.getLast().id;
         table += lastDone == null ? 1 : 0;
         return changes;
     }

@@ -39,7 +39,7 @@ public final class Resend {
         return table == replay.plan.rels.size();
     }
 
-    /** Goes on for about so many rows. */
+    /** Goes on for about so many rows, or for one short page, whose rows may be wide. */
     public Slice run(int rows) {
         Slice slice = new Slice();
         for (long until = replay.steps + rows; !isDone() && replay.steps < until; ) {
@@ -48,6 +48,9 @@ public final class Resend {
             page.forEach(row -> repeat(row, slice));
             lastDone = page.isEmpty() ? null : page.getLast().id;
             table += page.isEmpty() ? 1 : 0;
+            if (!page.isEmpty() && page.size() < PAGE) {
+                break;
+            }
         }
         return slice.summed();
     }

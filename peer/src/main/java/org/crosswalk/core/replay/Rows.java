@@ -31,6 +31,9 @@ public final class Rows {
 
     /** The most rows of an entry that is remembered. */
     private static final int SMALL = 16;
+    /** A page of wide rows ends early, so only an empty one is the last. */
+    private static final int PAGE_BYTES = 1 << 20;
+
     /** Stands for a new row until the turn ends, so that scans find it. */
     private static final byte[] BLANK = {0};
 
@@ -219,7 +222,19 @@ public final class Rows {
     public List<Row> page(Rel rel, @Nullable Key after, int limit) {
         unwritten.stream().filter(row -> row.isStored).forEach(row -> batch.put(row.id.bytes(), BLANK));
         unwritten.clear();
-        return find(new Rel.Access(rel, new int[0], -1), List.of(), after, limit);
+        List<Row> page = new ArrayList<>();
+        Encoder prefix = new Encoder()
+                .raw(entry(new Rel.Access(rel, new int[0], -1), List.of()).bytes());
+        long[] bytes = {0};
+        batch.scan(
+                prefix,
+                after == null ? prefix : new Encoder().raw(after.bytes()).octet(0),
+                (key, value) -> {
+                    page.add(get(new Key(key), value));
+                    bytes[0] += value.length;
+                    return page.size() < limit && bytes[0] < PAGE_BYTES;
+                });
+        return page;
     }
 
     /** Brings back the archived events from this tau on, and says whether there were any. */
