@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -19,8 +20,15 @@ class VirtualFaultsTest {
             .toList());
 
     @Test
+    @Tag("both")
     void everyPromiseHoldsUnderASteadyLoad() {
         assertThat(STEADY_LOAD.get()).allMatch(complaint -> complaint.startsWith(NEEDLESS_WAIT));
+    }
+
+    @Test
+    @Tag("third")
+    void theThirdCoreHasNoNeedlessWaitThere() {
+        assertThat(STEADY_LOAD.get()).isEmpty();
     }
 
     @Test
@@ -31,12 +39,14 @@ class VirtualFaultsTest {
 
     /** {@link TrialTest} plays this on real processes, where a busy machine may make anything late. */
     @Test
+    @Tag("both")
     void theTrialOfRealProcessesKeepsTheTenSeconds() {
         assertThat(VirtualFaults.complaints(TrialTest.TRIAL, 1, Checker.all(10_000)))
                 .isEmpty();
     }
 
     @Test
+    @Tag("both")
     void theTenSecondsHoldWithLostDisksToo() {
         Trial first = new Trial(new Ring(5), 20, 3, List.of(Harm.values()), 2, 12_000, 1);
 

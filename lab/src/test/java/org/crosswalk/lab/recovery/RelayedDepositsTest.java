@@ -8,15 +8,18 @@ import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction lasts while any campus that has had a part of it keeps its disk. */
 class RelayedDepositsTest {
     private static final String CHAIN = "north>relay relay>hub hub>south";
 
     @Test
+    @Tag("both")
     void aTransactionThatHasReachedAThirdPeerOutlivesTwoDisks() {
         Exams net = new Exams("north>relay relay>south");
         net.enter("north", "exam", 1);
@@ -57,6 +60,20 @@ class RelayedDepositsTest {
     }
 
     @Test
+    @Tag("third")
+    @ExpectedToFail("the third core keeps two copies of a transaction, however far that goes")
+    void oneThatHasReachedAFourthOutlivesThree() {
+        Exams net = new Exams(CHAIN);
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north", "relay", "hub");
+
+        assertThat(net.count("north", "exam")).isEqualTo(1);
+    }
+
+    @Test
+    @Tag("both")
     void anInsertDoesNotOutliveItsDelete() {
         Exams net = new Exams("north>relay relay>south east>north");
         net.host("relay").kill();
@@ -77,6 +94,7 @@ class RelayedDepositsTest {
     }
 
     @Test
+    @Tag("both")
     void whatWasSentNowhereComesBackWithTheRestOfItsTransaction() {
         Exams net = new Exams(CHAIN);
         MemoryStore relay = net.backUp("relay");
@@ -96,6 +114,7 @@ class RelayedDepositsTest {
     }
 
     @Test
+    @Tag("both")
     void moreThanFitInOneMessageComeBack() {
         Exams net = new Exams(CHAIN);
         net.enter("north", "exam", 3_000);
@@ -107,6 +126,7 @@ class RelayedDepositsTest {
     }
 
     @Test
+    @Tag("both")
     void aRelayedTransactionOutlivesTwoDisksAndThenTwoMore() {
         Exams net = new Exams("north>relay relay>south");
         net.enter("north", "exam", 1);
@@ -153,6 +173,7 @@ class RelayedDepositsTest {
     }
 
     @Test
+    @Tag("both")
     void oneThatComesBackWhileTheLogIsReadAgainGetsItsRows() {
         Exams net = new Exams("north>relay relay>south east>north");
         net.host("east").kill();
