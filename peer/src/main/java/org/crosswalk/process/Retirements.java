@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 
 /** The retirements that the third core cannot follow. */
@@ -22,12 +23,21 @@ final class Retirements {
         }
         for (String added :
                 Sets.difference(next.peers().keySet(), inForce.peers().keySet())) {
-            if (inForce.editions().stream().anyMatch(edition -> edition.peers().containsKey(added))) {
+            if (wereRowsKept(added, inForce)) {
                 throw new IllegalArgumentException(
-                        "nothing was changed, since an earlier peer named %s was retired; choose another name"
+                        "nothing was changed, since the rows of an earlier peer named %s were kept; choose another name"
                                 .formatted(added));
             }
         }
+    }
+
+    /** Its neighbours have then logged those rows as their own, and could not tell them from what it sends anew. */
+    private static boolean wereRowsKept(String retired, Network network) {
+        return network.editions().stream()
+                .anyMatch(after -> after.edition() instanceof Edition edition
+                        && edition.keepsRows()
+                        && edition.earlier().peers().containsKey(retired)
+                        && !after.peers().containsKey(retired));
     }
 
     /** A peer shows a transaction only once its origin has said that it is whole, and that word travels by links. */

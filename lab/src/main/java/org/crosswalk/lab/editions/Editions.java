@@ -37,6 +37,10 @@ public final class Editions {
         RETIRE_KEEP
     }
 
+    /** The others can change what a peer has been told before their stamp. */
+    private static final Set<Kind> LEAVE_THE_PAST =
+            Set.of(Kind.KEEP, Kind.RETIRE_KEEP, Kind.LAPTOP, Kind.COLUMN, Kind.RENAME);
+
     private static final Pattern PEER = Pattern.compile("(?<!')\\b[pa][0-9]+\\b");
 
     public Network network;
@@ -200,10 +204,7 @@ public final class Editions {
                                 && !splits(name)
                                 && network.neighbours(name).stream().allMatch(campuses::contains))
                         .toList());
-                return peer != null
-                        && (kind == Kind.RETIRE_KEEP || !hasKeptPeer)
-                        && present.size() > 2
-                        && present.remove(peer);
+                return peer != null && present.size() > 2 && present.remove(peer);
             }
         }
     }
@@ -211,7 +212,7 @@ public final class Editions {
     /** Makes one change. Of a new laptop only its campus is told, until a later change comes. */
     public void change(List<Kind> kinds, Cluster cluster, Consumer<String> counter) {
         Kind kind = any(kinds);
-        if (!edit(kind)) {
+        if ((hasKeptPeer && !LEAVE_THE_PAST.contains(kind)) || !edit(kind)) {
             return;
         }
         counter.accept("changes: " + kind);

@@ -20,7 +20,9 @@ final class Definitions {
         if (CoreKind.chosen() == CoreKind.SECOND || next.edition() != null) {
             return next;
         }
-        if (!next.meansTheSameAs(last)) {
+        if (hosts.stream().noneMatch(Host::hasRun)) {
+            last = next;
+        } else if (!next.meansTheSameAs(last)) {
             long clock =
                     hosts.stream().mapToLong(Host::clock).reduce(last.since().clock(), Math::max);
             last = next.after(last, Edition.stampAfter(clock), false);

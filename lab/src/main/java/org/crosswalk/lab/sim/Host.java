@@ -245,6 +245,10 @@ public final class Host {
         return EPOCH_MS + schedule.nowMs() + skewMs;
     }
 
+    boolean hasRun() {
+        return hasRun;
+    }
+
     /** What {@code apply} learns if it asks. */
     long clock() {
         return isUp() ? Math.max(engine().clock(), Tau.clockAt(wallMs())) : Tau.clockAt(wallMs() - skewMs);

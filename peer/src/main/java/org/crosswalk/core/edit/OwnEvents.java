@@ -166,6 +166,7 @@ final class OwnEvents {
             } else if (rel.keyPlace[c] < 0 && draft.base != null) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
             }
+            cells[c] = cells[c] == null && rel.keyPlace[c] < 0 ? laterDefault(draft, c) : cells[c];
         }
         Image.Piece moved = draft.base == null ? null : draft.base.own();
         Tau birth = moved != null ? moved.life().birth : stamp.inRound(typedKeys.size());
@@ -178,6 +179,17 @@ final class OwnEvents {
         if (draft.base != null && moved != null) {
             clearAgain(draft, draft.base, key, birth);
         }
+    }
+
+    /** An own row keeps its default for good. Null if that is the one that its column came with. */
+    private @Nullable Cell laterDefault(Draft draft, int column) {
+        Value value = draft.base != null && draft.base.winner(column).kind() == Cell.Kind.DEFAULT
+                ? draft.base.winner(column).value()
+                : draft.rel.table.columns().get(column).defaultValue();
+        return value.equals(draft.rel.firstDefault(column))
+                ? null
+                : cell(value, Cell.Verb.INSERT, stamp, draft.rel.place(column), Tau.NONE)
+                        .with(value, value.isReal() ? Cell.Kind.DEFAULT : Cell.Kind.NULL);
     }
 
     /** The row that shows, and that a new one becomes one with: by its name, or by the names of the rows that its key refers to. */

@@ -55,6 +55,14 @@ record TakenEdition(Tau stamp, long fingerprint, List<List<String>> indexes) {
                 taken == null ? List.of() : taken.indexes);
     }
 
+    /** Whether a peer has been retired and put back since its disk was last opened. Its neighbours may then have forgotten all of it. */
+    static boolean wasRetired(Network network, String peer, Batch batch) {
+        return read(batch) instanceof TakenEdition taken
+                && network.editions().stream()
+                        .anyMatch(edition -> edition.since().isAfter(taken.stamp)
+                                && !edition.peers().containsKey(peer));
+    }
+
     /** This edition, which the network must have had. */
     Network among(Network network) {
         return network.editions().stream()

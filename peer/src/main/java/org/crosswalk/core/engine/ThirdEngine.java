@@ -65,7 +65,9 @@ public final class ThirdEngine implements Engine {
         nonces = new SplittableRandom(identity.nonce());
         Meta found = new Meta(new Batch(store));
         isOffline = found.isOffline;
-        open(found.isRecovering || (found.wasBlank && identity.hasRunBefore()));
+        open(found.isRecovering
+                || (found.wasBlank && identity.hasRunBefore())
+                || TakenEdition.wasRetired(network, identity.name(), new Batch(store)));
     }
 
     private void open(boolean startsOver) {

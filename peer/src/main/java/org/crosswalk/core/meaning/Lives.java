@@ -68,8 +68,14 @@ final class Lives {
         return lives;
     }
 
-    /** A row that was deleted at its origin comes back only with its first birth, and a mention does not keep it. */
+    /**
+     * A row that was deleted at its origin comes back only with its first birth, and a mention does not keep it. One that an edition
+     * gives in another way is the same row, whatever its birth.
+     */
     private boolean goesOn(Life old, Stamps supported) {
+        if (state.txn.isEdition() && old.isLive() && supported.size() > 0) {
+            return true;
+        }
         return old.births.any(birth -> supported.has(birth)
                 && (birth.equals(old.birth)
                         || (!old.isDead && !(state.buried.has(old.birth) && isOnlyMentioned(birth)))));

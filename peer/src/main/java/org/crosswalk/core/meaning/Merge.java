@@ -57,13 +57,7 @@ final class Merge {
             isOwn |= witness.statement().isOwn();
             Cell said = witness.claim().cell(column);
             if (said == null) {
-                filler = filler != null
-                        ? filler
-                        : filler(
-                                rel,
-                                parts.getFirst().key(),
-                                column,
-                                witness.claim().support());
+                filler = filler != null ? filler : filler(rel, parts.getFirst().key(), column, witness);
             } else if (witness.statement().isOwn()
                     && said.kind() == Cell.Kind.ENTERED
                     && witness.claim().homes().isEmpty()) {
@@ -149,14 +143,16 @@ final class Merge {
     }
 
     /** What a column shows that a support leaves out, or null. */
-    private static @Nullable Cell filler(Rel rel, List<Value> key, int position, Cell exists) {
+    private static @Nullable Cell filler(Rel rel, List<Value> key, int position, Image.Witness witness) {
         Table.Column column = rel.table.columns().get(position);
-        if (!column.defaultValue().isReal() && !column.notNull()) {
+        Value given = witness.statement().isOwn() ? rel.firstDefault(position) : column.defaultValue();
+        if (!given.isReal() && !column.notNull()) {
             return null;
         }
+        Cell exists = witness.claim().support();
         Cell here = exists.by(Route.of(rel.place(position)), exists.taint());
-        if (column.defaultValue().isReal()) {
-            return here.with(column.defaultValue(), Cell.Kind.DEFAULT);
+        if (given.isReal()) {
+            return here.with(given, Cell.Kind.DEFAULT);
         }
         boolean isOwnParent = Unknown.SHARED.is(key.getFirst())
                 && rel.table.foreignKeys().stream()

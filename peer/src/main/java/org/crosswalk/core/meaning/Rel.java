@@ -189,6 +189,7 @@ public final class Rel {
     /** What each of its indexes on this disk is by, or has been. A position is the number of that index. */
     private final List<String> indexes;
 
+    private final List<Value> firstDefaults;
     private final Grants heeded;
     private final int[] ranks;
     private final Taint distrusted;
@@ -207,6 +208,7 @@ public final class Rel {
         this.names = names;
         this.indexes = new ArrayList<>(indexes);
         String self = atlas.peerName(peer);
+        firstDefaults = atlas.numbers.firstDefaults(id);
         heeded = atlas.trusts.heededAt(self);
         ranks = id < 0 ? new int[0] : atlas.trusts.ranks(self, table.name());
         distrusted = id < 0 ? Taint.NONE : atlas.trusts.distrusted(self, table.name());
@@ -388,6 +390,11 @@ public final class Rel {
         accesses.getLast().lister = lister;
         accesses.getLast().isWatched = true;
         return accesses.getLast();
+    }
+
+    /** What an own insert has in a column that it leaves out. Once the default is another, inserts log that. */
+    public Value firstDefault(int column) {
+        return column < firstDefaults.size() ? firstDefaults.get(column) : Value.NULL;
     }
 
     public int rank(Tau author) {

@@ -4,9 +4,9 @@ import java.util.Map;
 import org.crosswalk.value.Tau;
 
 /**
- * The peers whose deletes are accepted. One from before its author was first listed goes on only hiding the row.
+ * The peers whose deletes are accepted. One from before its author was listed goes on only hiding the row.
  *
- * @param since by the number of the peer: the edition that first listed it
+ * @param since by the number of the peer: the edition that listed it
  */
 public record Grants(Map<Integer, Tau> since) {
     public static final Grants NONE = new Grants(Map.of());

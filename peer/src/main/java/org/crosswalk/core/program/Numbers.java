@@ -22,6 +22,7 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Ids;
 import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class Numbers {
     private final Set<String> withoutAddress = new HashSet<>();
     private final List<TableName> tables = new ArrayList<>();
     private final Map<TableName, Integer> tableNumbers = new HashMap<>();
+    private final Map<Integer, List<Value>> firstDefaults = new HashMap<>();
     /** For each peer its neighbours in the order in which it met them, with the last edition that changed a mapping between the two. */
     private final Map<String, Map<String, Tau>> links = new HashMap<>();
 
@@ -69,7 +71,7 @@ public final class Numbers {
 
     private void numberPeersAndTables(Network edition) {
         definitions.putAll(edition.peers());
-        edition.peers().forEach((name, peer) -> peer.tables().keySet().forEach(table -> numberTable(name, table)));
+        edition.peers().forEach((name, peer) -> peer.tables().values().forEach(table -> noteTable(name, table)));
         for (String name : edition.peers().keySet().stream().sorted(BY_OLD_ID).toList()) {
             if (peerNumbers.putIfAbsent(name, peers.size()) == null) {
                 peers.add(name);
@@ -80,9 +82,16 @@ public final class Numbers {
             }
         }
         Fate ending = edition.edition() != null && edition.edition().keepsRows() ? Fate.KEPT : Fate.DROPPED;
+        retired.keySet().removeAll(edition.peers().keySet());
         peers.stream()
                 .filter(name -> !edition.peers().containsKey(name))
                 .forEach(name -> retired.putIfAbsent(name, ending));
+    }
+
+    private void noteTable(String peer, Table table) {
+        numberTable(peer, table.name());
+        List<Value> known = firstDefaults.computeIfAbsent(table(peer, table.name()), _ -> new ArrayList<>());
+        table.columns().stream().skip(known.size()).toList().forEach(column -> known.add(column.defaultValue()));
     }
 
     private void numberTable(String peer, String table) {
@@ -163,6 +172,11 @@ public final class Numbers {
     @Nullable
     Table table(int number) {
         return peerOfTable(number).tables().get(tables.get(number).table);
+    }
+
+    /** For each column of a table the default that it came with. Empty for a peer's bindings. */
+    public List<Value> firstDefaults(int table) {
+        return List.copyOf(firstDefaults.getOrDefault(table, List.of()));
     }
 
     Peer peerOfTable(int number) {

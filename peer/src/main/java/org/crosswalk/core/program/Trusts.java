@@ -105,18 +105,16 @@ public final class Trusts {
                 : Taint.NONE;
     }
 
-    /** The deletes that erase what was entered in a table. */
+    /** The deletes that erase what was entered in a table. A break in the listing voids the earlier ones, which may have been undone in it. */
     public Grants accepted(String peer, String table) {
         Map<Integer, Tau> since = new HashMap<>();
         for (int origin : heededAt(peer).since().keySet()) {
             String name = numbers.name(origin);
-            if (last(peer, origin) instanceof Trust trust && trust.acceptsDeletes(table, name)) {
-                editions.stream()
-                        .filter(edition -> edition.peers().get(peer) instanceof Peer then
-                                && then.trust().acceptsDeletes(table, name))
-                        .findFirst()
-                        .ifPresent(first -> since.put(origin, first.since()));
-            }
+            editions.reversed().stream()
+                    .filter(edition ->
+                            edition.peers().containsKey(peer) && edition.peers().containsKey(name))
+                    .takeWhile(edition -> edition.peer(peer).trust().acceptsDeletes(table, name))
+                    .forEach(listing -> since.put(origin, listing.since()));
         }
         return new Grants(since);
     }

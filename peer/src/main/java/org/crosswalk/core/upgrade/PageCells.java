@@ -65,8 +65,7 @@ final class PageCells {
             if (!entry.isOfRow() && entry.setsCell()) {
                 cells[column] = cell(entry.value(), verb, rel.place(column), saw(item, write, entry));
             } else if (entry.kind() == OldEntry.Kind.DEFAULT) {
-                cells[column] = entry.value()
-                                .equals(rel.table.columns().get(column).defaultValue())
+                cells[column] = entry.value().equals(rel.firstDefault(column))
                         ? null
                         : cell(entry.value(), verb, rel.place(column), Tau.NONE).with(entry.value(), Cell.Kind.DEFAULT);
             }
