@@ -35,7 +35,13 @@ final class FaultFinder {
         /** Which rows have a fault. */
         CHECK,
         /** Whether an own transaction is to be refused. */
-        REFUSE
+        REFUSE,
+        /** The same of an undo. */
+        REFUSE_UNDO;
+
+        boolean isOwn() {
+            return this == REFUSE || this == REFUSE_UNDO;
+        }
     }
 
     private final Plan plan;
@@ -58,7 +64,7 @@ final class FaultFinder {
     List<Fault> first(Collection<TrialRow> among) {
         List<Fault> faults = new ArrayList<>();
         for (Fault.Kind kind : Fault.Kind.values()) {
-            if (faults.isEmpty() && (kind != Fault.Kind.FOLLOWS || purpose != Purpose.REFUSE)) {
+            if (faults.isEmpty() && (kind != Fault.Kind.FOLLOWS || !purpose.isOwn())) {
                 among.forEach(item -> find(kind, item, faults));
             }
         }
@@ -156,7 +162,7 @@ final class FaultFinder {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
                     && constraints.having(reference.parent(), values, 1).isEmpty()
-                    && !(purpose == Purpose.REFUSE && willGetParent(item.row, reference))) {
+                    && !(purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))) {
                 faults.add(missingParent(item.row, reference, values));
             }
         }
@@ -168,7 +174,7 @@ final class FaultFinder {
                     && reference.parent().of(was) instanceof Value[] values
                     && constraints.having(reference.parent(), values, 1).isEmpty()) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
-                    if (!(purpose == Purpose.REFUSE && isOnlyEcho(child, item.row))) {
+                    if (!(purpose.isOwn() && isOnlyEcho(child, item.row))) {
                         faults.add(missingParent(child, reference, values));
                     }
                 }

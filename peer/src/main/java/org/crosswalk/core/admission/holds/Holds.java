@@ -9,7 +9,6 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
@@ -96,36 +95,11 @@ public final class Holds {
     public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
         trial.uncover(List.of(write));
         trial.refresh();
-        List<Fault> faults = finder(FaultFinder.Purpose.REFUSE).first(trial.rows());
-        Outcome.Refused refusal = faults.isEmpty()
-                ? refuseFollower(write.wave())
-                : new Outcome.Refused(
-                        faults.getFirst().reason(), faults.getFirst().message());
+        Outcome.Refused refusal = new OwnTransaction(write.wave(), trial, standing).refusal(this::finder);
         if (refusal != null) {
             trial.end();
         }
         return refusal;
-    }
-
-    /** An edit of a row whose own insert is held would not show, unless it also corrects the row that the insert is held for. */
-    private Outcome.@Nullable Refused refuseFollower(Tau own) {
-        for (TrialRow item : trial.rows()) {
-            if (item.follower.equals(own)
-                    && item.row.state().live(item.row.rel) instanceof Life life
-                    && standing.get(life.birth.txn()) instanceof Hold hold
-                    && trial.rows().stream()
-                            .noneMatch(other -> hold.table().equals(other.row.rel.table)
-                                    && hold.key().equals(other.row.key))) {
-                return new Outcome.Refused(
-                        hold.reason(),
-                        "%s was inserted by %s, which is held: %s"
-                                .formatted(
-                                        item.row.rel.table.describe(item.row.rel.table.key(), item.row.key),
-                                        hold.transaction(),
-                                        hold.message()));
-            }
-        }
-        return null;
     }
 
     public void showOwn(PendingWrite write) {
