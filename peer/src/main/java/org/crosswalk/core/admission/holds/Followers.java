@@ -23,8 +23,8 @@ final class Followers {
     static Tau first(Row row, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
         visibility.forEachShown(row, (shown, event) -> {
-            if (found.isEmpty()
-                    && !event.counted
+            // A transaction that is partly archived was looked at when it was all in hand.
+if (found.isEmpty() && !event.counted && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
                             ? followsOwnInsert(row, shown, event, visibility)
                             : follows(row, shown, event, visibility))) {
