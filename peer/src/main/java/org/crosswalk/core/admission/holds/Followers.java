@@ -24,7 +24,9 @@ final class Followers {
         List<Tau> found = new ArrayList<>(1);
         visibility.forEachShown(row, (shown, event) -> {
             // A transaction that is partly archived was looked at when it was all in hand.
-if (found.isEmpty() && !event.counted && event.tau.txn().isAfter(row.baseTau)
+            if (found.isEmpty()
+                    && !event.counted
+                    && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
                             ? followsOwnInsert(row, shown, event, visibility)
                             : follows(row, shown, event, visibility))) {
