@@ -1,5 +1,7 @@
 package org.crosswalk.core.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +62,7 @@ public final class Steps {
         }
         List<Step> steps = new ArrayList<>();
         for (long at = number + 1, rows = 0; at <= meta.lastStep && steps.size() < limit && rows < 20_000; at++) {
-            Decoder in = new Decoder(batch.get(key(at)));
+            Decoder in = new Decoder(requireNonNull(batch.get(key(at))));
             steps.add(new Step(at, in.list(() -> plan.name(in.tau())), new ArrayList<>()));
             for (; in.hasMore(); rows++) {
                 Rel rel = plan.rels.get(in.integer());

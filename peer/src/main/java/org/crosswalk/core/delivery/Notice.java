@@ -11,12 +11,13 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One stuck change, without its values.
  *
- * @param insert of a {@linkplain Riders rider}: the transaction that entered its row. Else 0
- * @param birth of its row, or 0. Of a binding: the transaction that binds
+ * @param insert of a {@linkplain Riders rider}: the transaction that entered its row. Else none
+ * @param birth of its row, or none. Of a binding: the transaction that binds
  * @param tested the tag of its key if the addressee's mappings test what it changes, or 0
  * @param subject the tag of its subject, or 0
  * @param constants the tags of the constants of the sender's guard rows for the subject, unless all of those are settled
@@ -34,9 +35,9 @@ public record Notice(
         int subject,
         Set<Integer> constants,
         List<Effect> effects,
-        Value placeholder,
+        @Nullable Value placeholder,
         boolean isPutOff) {
-    /** One of {@code Reach}'s, with the route of the row or of the value. */
+    /** As {@code reach.Effect} numbers them, with the route of the row or of the value. */
     public record Effect(int kind, Route route) {}
 
     /** One group with no notice. */
@@ -85,7 +86,7 @@ public record Notice(
 
     /** A link in the 23 bits that a message's flags have for it. If two get the same, a wave only waits longer. */
     public static int via(int from, int to) {
-        return Math.max(1, (int) (link(from, to) * 0x9E3779B97F4A7C15L >>> 41));
+        return Math.max(1, (int) ((link(from, to) * 0x9E3779B97F4A7C15L) >>> 41));
     }
 
     /** Names a message in the whole network. */
@@ -95,7 +96,7 @@ public record Notice(
     }
 
     /** With the notices of one message replaced, or null if it has none of that. */
-    static byte[] replace(byte[] bytes, long token, byte[] by) {
+    static byte @Nullable [] replace(byte[] bytes, long token, byte[] by) {
         Encoder out = new Encoder();
         boolean isFound = false;
         for (Decoder in = new Decoder(bytes); in.hasMore(); ) {

@@ -21,7 +21,8 @@ import org.crosswalk.value.Tau;
 final class Riders {
     private final Batch batch;
     private final Pages pages;
-    private final Map<Tau, Set<Tau>> byInsert = new HashMap<>(), byWave = new HashMap<>();
+    private final Map<Tau, Set<Tau>> byInsert = new HashMap<>();
+    private final Map<Tau, Set<Tau>> byWave = new HashMap<>();
     /** The inserts that may have been settled since the last look. */
     private final Set<Tau> toCheck = new LinkedHashSet<>();
 
@@ -64,22 +65,24 @@ final class Riders {
     /** An insert has become stuck, or is so no longer. Gives the waves that are to be published again. */
     void changed(Tau insert, Consumer<Tau> again) {
         if (byInsert.get(insert) instanceof Set<Tau> waves) {
-            waves.forEach(again::accept);
+            waves.forEach(again);
             toCheck.add(insert);
         }
     }
 
     void dropSettled() {
         toCheck.removeIf(insert -> {
-            for (Tau wave :
-                    pages.isSealed(insert) && !pages.isStuck(insert) ? byInsert.remove(insert) : Set.<Tau>of()) {
-                List<byte[]> keys = new ArrayList<>();
-                batch.forEach(key(wave, insert), (key, _) -> keys.add(key));
-                keys.forEach(key -> batch.delete(new Encoder().raw(key)));
-                byWave.computeIfPresent(
-                        wave, (_, inserts) -> inserts.remove(insert) && inserts.isEmpty() ? null : inserts);
+            if (pages.isSealed(insert) && !pages.isStuck(insert) && byInsert.remove(insert) instanceof Set<Tau> waves) {
+                waves.forEach(wave -> drop(wave, insert));
             }
             return pages.isSealed(insert);
         });
+    }
+
+    private void drop(Tau wave, Tau insert) {
+        List<byte[]> keys = new ArrayList<>();
+        batch.forEach(key(wave, insert), (key, _) -> keys.add(key));
+        keys.forEach(batch::delete);
+        byWave.computeIfPresent(wave, (_, inserts) -> inserts.remove(insert) && inserts.isEmpty() ? null : inserts);
     }
 }
