@@ -50,9 +50,15 @@ Speakers are now dropped while the peer gathers, and then run by walking the row
 While a neighbour's timelines are being sent again, a change of a row that the walk has yet to reach was not sent, since the walk would bring it. But then it left no entry, so its wave was sealed with nothing stuck, and showed in part further on
 (`faults --tangled`, seed 5 at the time). The prototype hid this by doing a small resend in one turn. Such a change now goes as a message that is not applied, and keeps its wave open. `RepairTest` has the case.
 
+## Rewrites that arrive in a repair
+A late wave changes what was said at later transactions' times. If it passes through a recovering peer, those changes reach the next peer with the repair, and showed before the wave did (the prototype's tangled seed 720, and `LateEditInARepairTest`).
+The prototype's plan was that the peer sends its neighbours its rewrites too. With differences there is a cheaper sign: a difference at the time of a *settled* transaction, or a leftover, can only come from such a wave or from a loss.
+So a message with one names the open waves that may have caused it, the repair waits for those, and so does all that it causes further on. That is more than it needs, and costs a wait only when a late edit has crossed a recovery.
+The first test of this passed without the cure, because a correction lives on in its ghost. It takes a row that a later transaction has let through.
+
 ## Open
 - The recovering peer still checks all its constraints in one turn: 2 s for 300,000 rows. It answers 503 until then anyway.
 - A repair that really changes much, as after the loss of many transactions, is still one step at each neighbour.
-- A rewrite that the lost disk had taken and not passed on reaches the next peer with the repair, and can show there before its own wave. The repair could name the open waves that have rewritten something, and wait for them.
+- A peer that restarts while it passes a repair on forgets which waves that waits for.
 - A repair is not done until every neighbour has answered its last message. If one leaves just then, the waves that went into the repair stay stuck until it returns.
 - The bound on rounds among peers that recover together is argued, and not proved.

@@ -186,8 +186,10 @@ public final class Deposits {
         }
     }
 
-    public boolean hasLogFrom(Neighbour neighbour) {
-        return returns.hasAllFrom(neighbour);
+    /** One that has given what it has may itself be waiting for a neighbour. It counts only once no other is missing. */
+    public boolean awaitsLogFrom(Neighbour neighbour) {
+        return returns.hasNothingFrom(neighbour)
+                || (!returns.hasAllFrom(neighbour) && neighbours.stream().noneMatch(returns::hasNothingFrom));
     }
 
     /** How many own transactions would go with this disk, at most. */

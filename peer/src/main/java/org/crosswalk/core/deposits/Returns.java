@@ -82,7 +82,7 @@ final class Returns {
                 : Extent.ALL;
     }
 
-    private boolean hasNothingFrom(Neighbour neighbour) {
+    boolean hasNothingFrom(Neighbour neighbour) {
         return !neighbour.isRetired() && exchanges[neighbour.index()].received == Extent.NONE;
     }
 

@@ -167,7 +167,12 @@ final class Jobs {
         List<Change> all = isNeeded ? sweep.next(core.replay, stepsOfASlice()) : List.of();
         List<Change> changes = link.isClosed ? all : differences.ofLeftovers(link.peer, all);
         if (!changes.isEmpty()) {
-            core.apply(changes, Set.of(), cause.wave(), cause.flags(), cause.debt());
+            core.apply(
+                    changes,
+                    core.recovery.needsOfRepair(link, cause.wave(), changes),
+                    cause.wave(),
+                    cause.flags(),
+                    cause.debt());
         }
         if (!isNeeded || sweep.isDone()) {
             outboxes.finish(cause.debt());
@@ -208,7 +213,8 @@ final class Jobs {
     private void send(Link link, Cause cause, Set<Tau> rests, List<Change> said) {
         List<Change> changes = core.recovery.lackedBy(link, said);
         if (!changes.isEmpty() && !(cause.isOnCredit() && cause.isRepair())) {
-            outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), rests, changes);
+            Set<Tau> needs = cause.isRepair() ? core.recovery.needsOfRepair(link, cause.wave(), changes) : rests;
+            outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), needs, changes);
             core.claimsSent += changes.size();
         }
     }

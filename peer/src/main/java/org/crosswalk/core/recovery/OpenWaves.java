@@ -9,6 +9,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
@@ -78,6 +80,24 @@ final class OpenWaves {
         return layers.gate().isOpen(wave)
                 || !layers.delivery().pages.isSealed(wave)
                 || layers.delivery().pages.isStuck(wave);
+    }
+
+    /** The open waves that may have made these changes differ from what was said before, at the time of a settled transaction. */
+    Set<Tau> possibleCauses(List<Change> changes) {
+        return changes.stream()
+                .map(change -> change.tau)
+                .filter(tau -> !isOpen(tau.txn()))
+                .max(Tau::compareTo)
+                .map(this::possibleCausesUpTo)
+                .orElse(Set.of());
+    }
+
+    /** A wave acts only from its own stamp on. A repair may act at any time. */
+    Set<Tau> possibleCausesUpTo(Tau tau) {
+        return Stream.concat(own.keySet().stream(), rewritten.keySet().stream())
+                .filter(wave -> (wave.isBefore(tau) || wave.isRepair()) && isOpen(wave))
+                .filter(wave -> !wave.equals(layers.meta().repair))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** There must be no jobs. */

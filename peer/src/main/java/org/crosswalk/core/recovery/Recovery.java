@@ -61,8 +61,11 @@ public final class Recovery {
     private final Supplies supplies;
     private final Differences differences;
     private final OpenWaves openWaves;
+    private final RepairNeeds repairNeeds = new RepairNeeds();
     /** The neighbours whose inventories are complete. */
     private final Set<Link> listed = new HashSet<>();
+
+    private final Set<Link> withLeftovers = new HashSet<>();
 
     private Phase phase;
     private int speakingTable;
@@ -106,7 +109,7 @@ public final class Recovery {
 
     private boolean waitsFor(Link link) {
         return switch (phase) {
-            case COLLECTING, REPLAYING -> !delivery.deposits.hasLogFrom(link);
+            case COLLECTING, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
             case GATHERING -> !supplies.hasAllFrom(link) || !isListed(link);
             case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link);
             case READY -> false;
@@ -122,10 +125,21 @@ public final class Recovery {
         return phase == Phase.READY ? changes : differences.lackedBy(link.peer, changes);
     }
 
+    /** What a repair's changes must wait for at a neighbour. One that recovers too finds that out by itself. */
+    public Set<Tau> needsOfRepair(Link link, Tau wave, List<Change> changes) {
+        if (phase == Phase.READY) {
+            return repairNeeds.of(wave);
+        }
+        return link.isRecovering() ? Set.of() : openWaves.possibleCauses(changes);
+    }
+
     /** For each message, before its changes are applied. */
     public void take(Link link, Message message) {
         if (phase != Phase.READY) {
             openWaves.note(link, message, supplies.hasSomeFrom(link));
+        }
+        if (message.wave().isRepair() && !message.is(Message.CREDIT)) {
+            repairNeeds.add(message.wave(), message.rests());
         }
         switch (message.note()) {
             case RepairNote.Supplied note -> supplies.take(link, note);
@@ -257,16 +271,18 @@ public final class Recovery {
         for (Link link : delivery.links) {
             Map<Long, Integer> page = differences.ownAt(link.peer).takePage();
             if (!page.isEmpty()) {
+                withLeftovers.add(link);
                 delivery.outboxes.sendNote(link, root(), meta.repair, new RepairNote.Leftovers(page));
                 return true;
             }
         }
+        Set<Tau> causes = openWaves.possibleCausesUpTo(Tau.NEVER);
         openWaves.runAgain();
-        finish();
+        finish(causes);
         return true;
     }
 
-    private void finish() {
+    private void finish(Set<Tau> causesOfLeftovers) {
         Debt root = root();
         layers.gate().coverEarlyParts(layers.replay()::nextSerial);
         layers.replay().rows.forgetViews();
@@ -276,8 +292,13 @@ public final class Recovery {
         meta.forgottenSteps = meta.lastStep = 1;
         meta.series += 2;
         delivery.outboxes.finish(root);
-        delivery.links.forEach(link ->
-                delivery.outboxes.send(link, root, Message.REPAIR | Message.SWEEP, meta.repair, Set.of(), List.of()));
+        delivery.links.forEach(link -> delivery.outboxes.send(
+                link,
+                root,
+                Message.REPAIR | Message.SWEEP,
+                meta.repair,
+                withLeftovers.contains(link) ? causesOfLeftovers : Set.of(),
+                List.of()));
         delivery.recovered();
     }
 }

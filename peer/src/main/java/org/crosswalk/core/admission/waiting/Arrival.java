@@ -26,7 +26,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     public enum Kind {
         OWN,
         REMOTE,
-        /** A neighbour that has lost its disk says all again. */
+        /** A neighbour that has lost its disk says what differs from its earlier lives. */
         REPAIR,
         /** This peer is getting its rows back. What is settled needs no turn. */
         SUPPLY
@@ -62,7 +62,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     @Override
     public void restsOn(Collection<Tau> transactions) {
-        if (kind == Kind.REMOTE) {
+        if (kind == Kind.REMOTE || kind == Kind.REPAIR) {
             transactions.forEach(txn -> need(main(), txn));
         }
     }
@@ -94,7 +94,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (!row.rel.hasRows) {
             return write(wave).lastSerial();
         }
-        PendingWrite write = write(owner(row, change));
+        PendingWrite write = write(owner(change));
         if (change.kind == Change.COUNT) {
             write.addCount(change.txn, new Part.Count(row.id, tally, change.feed, change.count), visibility);
         } else {
@@ -117,15 +117,14 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     }
 
     /** The wave that a change shows with. A repair leaves an open transaction's events to that one. So does an own edit with what rules make of a row that is on its way. */
-    private Tau owner(Row row, Change change) {
+    private Tau owner(Change change) {
         return switch (kind) {
             case REMOTE -> wave;
             case OWN ->
                 change.feed != 0 && change.kind != State.END && gate.isOpen(change.body.root())
                         ? change.body.root()
                         : wave;
-            case REPAIR ->
-                waveOfTwin(row, change) instanceof Tau twins ? twins : gate.isOpen(change.txn) ? change.txn : wave;
+            case REPAIR -> gate.isOpen(change.txn) ? change.txn : wave;
             case SUPPLY ->
                 change.feed != 0 && (gate.mayNeedOpen(change.txn) || carriesOpen(change.body)) ? change.txn : wave;
         };
@@ -134,38 +133,6 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     private boolean carriesOpen(Claim body) {
         return gate.isOpen(body.root())
                 || Arrays.stream(body.cells()).anyMatch(cell -> cell != null && gate.isOpen(cell.author()));
-    }
-
-    /** What a repair only repeats shows when its twin does: with the wave that has brought or taken back that one, or at once. Else null. */
-    private @Nullable Tau waveOfTwin(Row row, Change change) {
-        Tau found = null;
-        for (Event twin : change.kind == Change.COUNT ? List.<Event>of() : row.events.reversed()) {
-            if (twin.tau.isBefore(change.tau)) {
-                break;
-            } else if (!isTwin(twin, change)) {
-                continue;
-            }
-            Tau bringer = visibility.pendingWave(twin.born);
-            if (change.count < 0
-                    && twin.feed() < change.feed
-                    && visibility.pendingWave(twin.died) instanceof Tau taker
-                    && !taker.equals(wave)) {
-                return taker;
-            } else if (change.count > 0 && bringer == null) {
-                found = wave;
-            } else if (change.count > 0 && found == null && !wave.equals(bringer)) {
-                found = bringer;
-            }
-        }
-        return found;
-    }
-
-    private static boolean isTwin(Event event, Change change) {
-        return event.tau.equals(change.tau)
-                && (int) event.source == change.source
-                && event.kind == change.kind
-                && !event.isAnti()
-                && event.body.equals(change.body);
     }
 
     /** A repair does not know which edit it repeats, and so excuses by the row's birth. */
