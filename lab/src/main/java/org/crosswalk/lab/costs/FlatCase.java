@@ -119,13 +119,17 @@ enum FlatCase {
         void play(FlatRun run) {
             run.commit("a", run.put("a", "term", 1, 5, 0));
             run.series(
-                    "a mark and a person, joined in three ways",
-                    i -> run.commit("a", run.put("a", "mark", i, 1, i + 1), run.put("a", "person", 1, i, i)));
+                    "a mark, a person and her card, joined in four ways",
+                    i -> run.commit(
+                            "a",
+                            run.put("a", "mark", i, 1, i + 1),
+                            run.put("a", "person", 1, i, i),
+                            run.put("a", "card", i, i)));
             run.measure(
                     "an update of a column of their term that no mapping reads",
                     1,
                     () -> run.commit("a", run.set("a", "term", "unread", 1, 1)));
-            run.expect("b", "found", 4 * run.size - 3, 0);
+            run.expect("b", "found", 5 * run.size - 4, 0);
         }
     },
     INHERITED(FlatNetworks::inheriting) {

@@ -52,13 +52,14 @@ final class FlatNetworks {
                 .read();
     }
 
-    /** a joins in ways that no key serves: on two columns, by a condition, and by a function of a column. */
+    /** a joins in ways that no key serves: on two columns, by a condition, by a function of a column, and by a UNIQUE column that is named last. */
     static Network joins() {
         String found = "X.found(mark: m, way: %d, n: p)";
         return new FlatNetworks()
                 .peer("a", """
                     CREATE TABLE mark (id INTEGER PRIMARY KEY, year INTEGER, no INTEGER);
                     CREATE TABLE person (year INTEGER, id INTEGER, no INTEGER, PRIMARY KEY (year, id));
+                    CREATE TABLE card (person INTEGER PRIMARY KEY, no INTEGER UNIQUE);
                     CREATE TABLE term (year INTEGER PRIMARY KEY, fee INTEGER, unread INTEGER);
                     """)
                 .peer("b", "CREATE TABLE found (mark INTEGER, way INTEGER, n INTEGER, PRIMARY KEY (mark, way));")
@@ -66,6 +67,11 @@ final class FlatNetworks {
                 .map("a", "X.mark(id: m, no: s), X.person(id: p, no: t), s = t", "b", found.formatted(2))
                 .map("a", "X.mark(id: m, no: s), X.person(id: p, no: t), abs(s) = abs(t)", "b", found.formatted(3))
                 .map("a", "X.mark(id: m, year: y), X.term(year: y, fee: p)", "b", found.formatted(4))
+                .map(
+                        "a",
+                        "X.mark(id: m, year: y, no: s), X.person(year: y, id: p), X.card(person: p, no: s)",
+                        "b",
+                        found.formatted(5))
                 .read();
     }
 

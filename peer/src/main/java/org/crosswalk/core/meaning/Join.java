@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +31,11 @@ final class Join {
     /** A first step that rules share which differ only in their guard's constant. It finds the guards by a column of the driver. */
     record Switch(Rel.Access access, int driverColumn, int constantColumn) {}
 
+    // Ranks above any count of columns.
+    private static final int GUARD = Integer.MAX_VALUE;
+    private static final int BY_KEY = GUARD - 1;
+    private static final int BY_UNIQUE = GUARD - 2;
+
     final Rule rule;
     /** The atom that it starts from: the driver, or for ghosts another twin. */
     final int start;
@@ -43,7 +50,9 @@ final class Join {
     @Nullable
     Value guardConstant;
 
+    /** While it is planned: the variables that have values, and the equations among the conditions, each both ways round. */
     private final Set<Integer> known;
+
     private final List<List<Expression>> equations = new ArrayList<>();
 
     Join(Rule rule, int start, Plan plan) {
@@ -51,26 +60,27 @@ final class Join {
         this.start = start;
         known = Head.slots(rule.body.get(start));
         rule.mapping.conditions().forEach(this::findEquations);
-        isKeySelected = new boolean[rule.body.size()][];
-        for (int a = 0; a < isKeySelected.length; a++) {
-            Atom atom = rule.body.get(a);
-            isKeySelected[a] = new boolean[atom.table().key().size()];
-            for (int i = 0; i < isKeySelected[a].length; i++) {
-                isKeySelected[a][i] = Atlas.isSelected(
-                        rule, Head.term(atom, atom.table().key().get(i)));
-            }
-        }
+        isKeySelected = rule.body.stream().map(this::selectedOfKey).toArray(boolean[][]::new);
         List<Integer> open =
                 new ArrayList<>(rule.atoms().filter(atom -> atom != start).toList());
         while (!open.isEmpty()) {
-            Integer next = Collections.max(
-                    open, Comparator.comparingInt(this::promise).thenComparing(Comparator.reverseOrder()));
+            Integer next =
+                    Collections.max(open, Comparator.comparingInt(this::rank).thenComparing(Comparator.reverseOrder()));
             open.removeIf(next::equals);
             Rel rel = plan.rel(rule.body.get(next).table().name());
             steps.add(isSwitch(next) && steps.isEmpty() ? switchStep(next, rel) : step(next, rel));
             steps.getLast().access.isWatched = true;
             known.addAll(Head.slots(rule.body.get(next)));
         }
+    }
+
+    private boolean[] selectedOfKey(Atom atom) {
+        List<Integer> key = atom.table().key();
+        boolean[] isSelected = new boolean[key.size()];
+        for (int i = 0; i < isSelected.length; i++) {
+            isSelected[i] = Atlas.isSelected(rule, Head.term(atom, key.get(i)));
+        }
+        return isSelected;
     }
 
     private void findEquations(Expression condition) {
@@ -82,17 +92,21 @@ final class Join {
         }
     }
 
-    /** The guard first, since it rejects most; then whole keys; then the most columns. */
-    private int promise(int position) {
+    /** Which atom to find next: the guard, since it rejects most; then one with a whole key or UNIQUE rule; then the one with the most joined columns. */
+    private int rank(int position) {
         Atom atom = rule.body.get(position);
         Map<Integer, Expression> probes = probes(atom);
-        int joined = (int) probes.values().stream()
+        if (isSwitch(position)) {
+            return GUARD;
+        } else if (probes.keySet().containsAll(atom.table().key())) {
+            return BY_KEY;
+        } else if (atom.table().uniques().stream().anyMatch(probes.keySet()::containsAll)) {
+            return BY_UNIQUE;
+        }
+        return (int) probes.values().stream()
                         .filter(probe -> !probe.slots().isEmpty())
                         .count()
                 + computed(atom).size();
-        return isSwitch(position)
-                ? 2000
-                : probes.keySet().containsAll(atom.table().key()) ? 1000 : joined;
     }
 
     /** Its key is a variable of the driver, and the name of the mapping's target. */
@@ -119,7 +133,7 @@ final class Join {
                 .orElseThrow()
                 .column();
         guard = new Switch(rel.access(List.of(rel.key[1 - constant])), driverColumn, rel.key[constant]);
-        guardConstant = ((Literal) Head.term(atom, rel.key[constant])).value();
+        guardConstant = ((Literal) requireNonNull(Head.term(atom, rel.key[constant]))).value();
         return new Step(position, guard.access, List.of(subject));
     }
 
