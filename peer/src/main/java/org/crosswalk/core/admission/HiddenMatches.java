@@ -144,23 +144,28 @@ public final class HiddenMatches {
             return false;
         }
         Map<Tau, Long> shown = new HashMap<>();
-        for (Tally.Entry entry : new Tally(batch, hidden.tally).all()) {
-
-            Tau txn = entry.tau().txn();
-            boolean isHidden = entry.tau().isEdition()
-                    ? entry.sum() > 0
-                    : visibility.isHeld(visibility.writer(txn, hidden.feed)) || isPending(txn, hidden.tally);
-            if (!isHidden) {
-                shown.put(entry.member(), Math.max(0, shown.getOrDefault(entry.member(), 0L) + entry.sum()));
+        boolean hasHeld = false;
+        for (Tally.Entry entry : new Tally(batch, hidden.tally).ever().toList()) {
+            long arrived = entry.sum() - pendingMatches(entry, hidden.tally);
+            if (visibility.isHeld(visibility.writer(entry.tau().txn(), hidden.feed))) {
+                hasHeld |= arrived != 0;
+            } else {
+                shown.put(entry.member(), Math.max(0, shown.getOrDefault(entry.member(), 0L) + arrived));
             }
         }
-        return shown.values().stream().anyMatch(matches -> matches > 0);
+        return hasHeld && shown.values().stream().anyMatch(matches -> matches > 0);
     }
 
-    private boolean isPending(Tau txn, long tally) {
-        return Part.allOf(batch, txn).stream()
-                .anyMatch(part -> visibility.isPending(part.serial())
-                        && part.counts().stream().anyMatch(count -> count.tally() == tally));
+    /** The tally has these already, but they must change nothing for readers. */
+    private long pendingMatches(Tally.Entry entry, long tally) {
+        return Part.allOf(batch, entry.tau().txn()).stream()
+                .filter(part -> visibility.isPending(part.serial()))
+                .flatMap(part -> part.counts().stream())
+                .filter(count -> count.tally() == tally
+                        && count.tau().equals(entry.tau())
+                        && count.member().equals(entry.member()))
+                .mapToLong(Part.Count::more)
+                .sum();
     }
 
     /** Whether the row's checkpoint is enough to show a claim that has a match. */

@@ -18,7 +18,7 @@ import org.crosswalk.value.Tau;
 /** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
 public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
     /** So many more matches give a counted claim. */
-    public record Count(Key row, long tally, int feed, int more) {}
+    public record Count(Key row, long tally, int feed, Tau tau, Tau member, int more) {}
 
     Part(Tau txn, long serial) {
         this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
@@ -39,7 +39,12 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
             out.bytes(row.bytes());
         }
         for (Count count : counts) {
-            out.bytes(count.row.bytes()).fixed64(count.tally).number(count.feed).signed(count.more);
+            out.bytes(count.row.bytes())
+                    .fixed64(count.tally)
+                    .number(count.feed)
+                    .tau(count.tau, txn)
+                    .tau(count.member, txn)
+                    .signed(count.more);
         }
         batch.put(key(txn, serial), out);
     }
@@ -79,7 +84,8 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
             part.rows.add(new Key(in.bytes()));
         }
         while (in.hasMore()) {
-            part.counts.add(new Count(new Key(in.bytes()), in.fixed64(), in.integer(), (int) in.signed()));
+            part.counts.add(new Count(
+                    new Key(in.bytes()), in.fixed64(), in.integer(), in.tau(txn), in.tau(txn), (int) in.signed()));
         }
         return part;
     }

@@ -96,7 +96,10 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
         PendingWrite write = write(owner(change));
         if (change.kind == Change.COUNT) {
-            write.addCount(change.txn, new Part.Count(row.id, tally, change.feed, change.count), visibility);
+            write.addCount(
+                    change.txn,
+                    new Part.Count(row.id, tally, change.feed, change.tau, change.body.member(), change.count),
+                    visibility);
         } else {
             write.addRow(change.txn, row.id);
             if (visibility.strictInsert(change.kind, change.body) instanceof Tau insert) {
