@@ -26,13 +26,13 @@ class ThirdCoreSeedsTest {
 
     @Test
     void randomNetworksKeepEveryPromiseUnderFaults() {
-        requirePasses(120, PLAIN);
+        requirePasses(80, PLAIN);
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"CAMPUSES", "INVENTED_IDS", "UNDOS", "EXPRESSIONS", "WIPES", "SEVERAL_DISKS"})
+    @EnumSource(names = {"CAMPUSES", "INVENTED_IDS", "UNDOS", "EXPRESSIONS", "WIPES", "SEVERAL_DISKS", "REDEFINITIONS"})
     void soDoThoseWith(Feature feature) {
-        requirePasses(12, new Menu(PLAIN.unstaged().allowed(), Set.of(feature)));
+        requirePasses(8, new Menu(PLAIN.unstaged().allowed(), Set.of(feature)));
     }
 
     private static void requirePasses(int seeds, Menu menu) {

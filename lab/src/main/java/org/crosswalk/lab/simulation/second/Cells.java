@@ -46,9 +46,9 @@ record Cells(Map<String, Map<List<Value>, List<Value>>> tables) {
     boolean agrees(Cells other, Cell cell) {
         List<Value> one = row(cell);
         List<Value> two = other.row(cell);
-        return one == null || two == null
+        return (one == null || two == null)
                 ? Objects.equals(one, two)
-                : cell.column() == EXISTS || one.get(cell.column()).equals(two.get(cell.column()));
+                : (cell.column() == EXISTS || one.get(cell.column()).equals(two.get(cell.column())));
     }
 
     @Nullable
