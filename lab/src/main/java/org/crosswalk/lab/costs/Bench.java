@@ -75,7 +75,7 @@ public final class Bench {
             Store store = stores.computeIfAbsent(name, _ -> new CountingStore(this::costs));
             engines.put(name, new ThirdEngine(network, identity, store, Limits.USUAL));
             costs.add(Count.CLAIMS, engine(name).claimsSent());
-wake(name);
+            wake(name);
         }
         names.forEach(name -> setOnline(name, true));
         settle();

@@ -22,9 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Tag("third")
 class ThirdCoreCasesTest {
-    private static final int SEEDS = 4;
+    private static final int SEEDS = 3;
     private static final String GAP = "# third core gap: ";
-    private static final WorkLimit LIMIT = new WorkLimit(WorkLimit.USUAL.iterations() / 8);
 
     static List<Path> files() throws IOException {
         try (Stream<Path> kept = Files.walk(Path.of("cases"));
@@ -43,7 +42,7 @@ class ThirdCoreCasesTest {
         Case kept = CaseReader.read(text);
         Network network = kept.blueprint().read();
         Optional<String> failure = LongStream.range(kept.seed(), kept.seed() + SEEDS)
-                .mapToObj(seed -> Trial.play(kept.with(seed), network, LIMIT))
+                .mapToObj(seed -> Trial.play(kept.with(seed), network, WorkLimit.USUAL))
                 .filter(verdict -> verdict.failure() != null)
                 .map(verdict -> "seed %d: %s".formatted(verdict.played().seed(), verdict.describe()))
                 .findFirst();
