@@ -57,7 +57,7 @@ class NetworkReaderTest {
                         "mappings/exams.map:4: unknown table absent at peer west",
                         "peers/East:1: a peer's name must match [a-z][a-z0-9_]* and have at most 128 characters",
                         "peers/East/peer.toml:1: the file is missing",
-                        "peers/East/schema.sql:1: the schema has no CREATE TABLE statement",
+                        "peers/East/schema.sql:1: the schema has no CREATE TABLE statement with a PRIMARY KEY",
                         "peers/north/peer.toml:1: the key api is missing",
                         "peers/west/schema.sql:1: syntax error: unexpected ')' after ','");
     }
