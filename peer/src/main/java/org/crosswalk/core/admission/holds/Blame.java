@@ -146,11 +146,7 @@ final class Blame {
             Tau first = Tau.NEVER;
             for (Image.Piece part : image.parts()) {
                 Row item = rows.get(row.rel, part.key());
-                rows.reach(
-                        item,
-                        image.parts().size() + image.witnesses().size() > 2
-                                ? Tau.NONE
-                                : image.winner(column).age());
+                rows.reach(item, Tau.NONE);
                 for (Event event : item.events) {
                     Tau writer = stillGives(item, event, image, column) ? writer(item, event, true, true) : Tau.NONE;
                     first = writer.isNone() ? first : Tau.min(first, writer);

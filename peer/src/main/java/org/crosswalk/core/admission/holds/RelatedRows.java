@@ -1,8 +1,10 @@
 package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.core.admission.Visibility;
@@ -24,6 +26,8 @@ final class RelatedRows {
     private final Visibility visibility;
     /** One index for each column that can hold a placeholder. */
     private final List<Rel.Access> mentions;
+
+    private Map<Value, List<Value>> same = new HashMap<>();
 
     RelatedRows(Plan plan, Rows rows, Visibility visibility) {
         this.plan = plan;
@@ -122,6 +126,15 @@ final class RelatedRows {
 
     /** All values that may at some time, for some reader, stand for the same as this one. */
     List<Value> everSame(Value value) {
+        return same.computeIfAbsent(value, this::findSame);
+    }
+
+    /** After events have come, or retractions have been uncovered. Holds change nothing here. */
+    void forget() {
+        same = new HashMap<>();
+    }
+
+    private List<Value> findSame(Value value) {
         List<Value> found = new ArrayList<>(List.of(value));
         for (int i = 0; i < found.size(); i++) {
             Value next = found.get(i);

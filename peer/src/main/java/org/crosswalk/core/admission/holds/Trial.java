@@ -99,6 +99,7 @@ final class Trial {
         stale = new LinkedHashSet<>();
         partsOf = new HashMap<>();
         rebound.clear();
+        related.forget();
         standing.takeDisturbed();
     }
 
@@ -111,6 +112,7 @@ final class Trial {
             }
         }
         writes.forEach(write -> write.uncover(visibility, batch));
+        related.forget();
     }
 
     void setHeld(Collection<Tau> writers, boolean isHeld) {
