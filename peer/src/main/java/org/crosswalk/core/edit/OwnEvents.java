@@ -202,7 +202,9 @@ final class OwnEvents {
             }
         }
         if (rel.naming == null) {
-            return Arrays.equals(values, draft.values) ? null : shown.row(rel, Sheet.pick(values, rel.key));
+            return Arrays.equals(values, draft.values)
+                    ? hiddenRow(rel, draft.key())
+                    : shown.row(rel, Sheet.pick(values, rel.key));
         }
         List<Value> name = Sheet.pick(values, rel.naming);
         Image met = shown.find(rel.byName(), name).stream()
@@ -332,5 +334,14 @@ final class OwnEvents {
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {
         changes.add(Change.own(rel, key, stamp, kind, body, typedKeys.size()));
+    }
+
+    /** A row that was deleted here and is still claimed. Its later values count in the next row under its key. */
+    private @Nullable Image hiddenRow(Rel rel, List<Value> key) {
+        return shown.ghosts(rel, key).stream()
+                .filter(ghost -> ghost.life().isHidden)
+                .findFirst()
+                .map(ghost -> shown.ghost(rel, ghost))
+                .orElse(null);
     }
 }

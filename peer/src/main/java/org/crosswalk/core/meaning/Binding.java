@@ -272,4 +272,27 @@ public final class Binding {
     public boolean isFound(Value placeholder) {
         return decided(placeholder, FOUND) != null && decided(placeholder, DOUBTED) == null;
     }
+
+    /** The fill or the neighbour's offer that counts, or null. */
+    @Nullable
+    Cell fill(Value id) {
+        List<Cell> fills = id.isReal() ? List.of() : fills(id);
+        return fills.isEmpty() || clash(id) != null ? null : fills.getFirst();
+    }
+
+    /** What {@link #FOUND} holds for a value. */
+    Cell offer(Cell by) {
+        return new Cell(
+                by.value(),
+                Cell.Kind.ENTERED,
+                Cell.Verb.INSERT,
+                by.author(),
+                by.age(),
+                by.causes(),
+                Stamps.NONE,
+                by.taint(),
+                Route.of(plan.bindings.place(Binding.OFFER)),
+                Tau.NONE,
+                null);
+    }
 }

@@ -30,12 +30,13 @@ final class Deduction {
                         .equals(speaker.key)) {
             return;
         }
-        Translation translation = new Translation(
+        Translation translation = new Translation(new Derivation(
                 speaker,
                 tables,
                 target,
                 match,
-                match.rows()[target.anchor].witnesses().getFirst());
+                match.rows()[target.anchor].witnesses().getFirst(),
+                null));
         int depth = 0;
         Tau stamp = Tau.NONE;
         Taint taint = Taint.NONE;
@@ -49,7 +50,7 @@ final class Deduction {
                 taint = taint.with(row.winner(column).taint());
             }
         }
-        if (depth >= MOST_DEPTH || translation.inventsFromItsLike()) {
+        if (depth >= MOST_DEPTH || translation.terms().inventsFromItsLike()) {
             speaker.stop(target.rule);
             return;
         } else if (taint.meets(target.distrusted)) {
@@ -88,7 +89,14 @@ final class Deduction {
                 Tau.NONE,
                 null);
         Claim claim = new Claim(Tau.NONE, exists, List.of(), Tau.NONE, depth + 1, Claim.DEDUCED, stamp, cells);
-        speaker.deduce(new Given(target.peer, target.id, translation.key(), translation.subject(), 0, 0, claim));
+        speaker.deduce(new Given(
+                target.peer,
+                target.id,
+                translation.terms().key(),
+                translation.terms().subject(),
+                0,
+                0,
+                claim));
     }
 
     /**

@@ -8,13 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.crosswalk.network.Table;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** The rules that every peer has without a mapping: which id a code gets, what a placeholder is found to be, and placeholder parents. */
+/** Says which id a code gets, binds an id to the row that has its name, and reports the fills that have lost their row. */
 final class Directory {
     private final Speaker speaker;
     private final Plan plan;
@@ -25,48 +24,22 @@ final class Directory {
 
     private final List<Value> formerIds = new ArrayList<>(0);
 
-    Directory(Speaker speaker) {
+    Directory(Speaker speaker, Tables unbound) {
         this.speaker = speaker;
         plan = speaker.plan;
         world = speaker.tables.world;
         rel = speaker.rel;
-        unbound = new Tables(plan, world, true);
+        this.unbound = unbound;
     }
 
     void speak(@Nullable Image row) {
-        if (rel.naming != null && Unknown.canBeBound(speaker.key.getFirst())) {
+        Value spelled = speaker.key.getFirst();
+        if (rel.naming != null && Unknown.canBeBound(spelled)) {
             State state = world.sibling(rel, speaker.key);
-            Value spelled = speaker.key.getFirst();
             findHolder(Unknown.CODE.is(spelled) ? lookUpOrCreate(spelled, state) : spelled, state);
         }
-        if (plan.owners.contains(rel) && Unknown.canBeBound(speaker.key.getFirst())) {
+        if (plan.owners.contains(rel) && Unknown.canBeBound(spelled)) {
             reportLostFills(row);
-        }
-        if (speaker.isDoubted) {
-            speaker.bind(
-                    plan.self,
-                    speaker.key.getFirst(),
-                    Binding.DOUBTED,
-                    Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
-                    speaker.source(Binding.DOUBTED));
-        } else if (rel.isBindings) {
-            List<Cell> found = Binding.found(world.sibling(rel, speaker.key).live(rel));
-            unify(found, 0, Doubt.strength(found.size(), 0));
-        }
-        for (int i = 0;
-                row != null && i < rel.sameRows.size() && speaker.key.stream().anyMatch(Unknown::isNameless);
-                i++) {
-            unifyKeys(row, i);
-        }
-        for (int c = 0; row != null && c < rel.width; c++) {
-            if (rel.mayBeUnknown[c] && row.cells().get(c).size() > 1) {
-                unifyValues(row, c);
-            }
-            for (Cell cell : row.cells().get(c)) {
-                if (Unknown.SHARED.is(cell.value())) {
-                    addParents(row, c, cell.value());
-                }
-            }
         }
     }
 
@@ -236,7 +209,7 @@ final class Directory {
         if (holder == null || idOf(holder).equals(id)) {
             return;
         }
-        Cell fill = fill(id);
+        Cell fill = unbound.binding.fill(id);
         if (fill == null
                 || (idOf(holder).isReal()
                         && !unbound.binding.isInUse(
@@ -244,7 +217,8 @@ final class Directory {
                                 id,
                                 fill,
                                 holder.winner(rel.byName().columns()[0]).age()))) {
-            Cell found = offer(holder.support().support().with(idOf(holder), Cell.Kind.ENTERED))
+            Cell found = unbound.binding
+                    .offer(holder.support().support().with(idOf(holder), Cell.Kind.ENTERED))
                     .seeing(holder.life().birth);
             speaker.bind(plan.self, id, Binding.FOUND, found, speaker.source(Binding.FOUND));
         }
@@ -254,17 +228,11 @@ final class Directory {
         return row.values()[rel.key[0]];
     }
 
-    /** The fill or the neighbour's offer that counts, or null. */
-    private @Nullable Cell fill(Value id) {
-        List<Cell> fills = id.isReal() ? List.of() : unbound.binding.fills(id);
-        return fills.isEmpty() || unbound.binding.clash(id) != null ? null : fills.getFirst();
-    }
-
     /** Real ids first: by rank, own ones, and age. Then filled ones, and then named ones. */
     private int compareHolders(Image one, Image other) {
         Comparator<Image> order = !idOf(one).isReal() || !idOf(other).isReal()
                 ? Comparator.comparing((Image row) -> !idOf(row).isReal())
-                        .thenComparing(row -> !(fill(idOf(row)) instanceof Cell fill
+                        .thenComparing(row -> !(unbound.binding.fill(idOf(row)) instanceof Cell fill
                                 && fill.value().isReal()))
                         .thenComparing(row -> !Unknown.NAMED.is(idOf(row)))
                 : Comparator.comparingLong(
@@ -272,145 +240,6 @@ final class Directory {
                         .thenComparing(row -> row.own() == null)
                         .thenComparing(row -> row.support().support().age());
         return order.thenComparing(row -> Values.text(idOf(row))).compare(one, other);
-    }
-
-    private Cell offer(Cell by) {
-        return new Cell(
-                by.value(),
-                Cell.Kind.ENTERED,
-                Cell.Verb.INSERT,
-                by.author(),
-                by.age(),
-                by.causes(),
-                Stamps.NONE,
-                by.taint(),
-                Route.of(plan.bindings.place(Binding.OFFER)),
-                Tau.NONE,
-                null);
-    }
-
-    /** The nameless placeholders of a cell are one, and stand for the value that beats them. An update moves its row away from an id. */
-    private void unifyValues(Image row, int column) {
-        Cell winner = row.winner(column);
-        boolean isStated = winner.isInsert() && winner.kind() != Cell.Kind.DEFAULT;
-        unify(
-                row.cells().get(column).stream()
-                        .filter(cell -> cell.kind() == Cell.Kind.PLACEHOLDER
-                                ? Unknown.SHARED.is(cell.value()) || (isStated && Unknown.isNameless(cell.value()))
-                                : cell == winner
-                                        && (cell.value().isReal() || (isStated && Unknown.CODE.is(cell.value()))))
-                        .toList(),
-                column,
-                strength(row.witnesses().stream()
-                        .filter(one -> one.claim().cell(column) instanceof Cell said
-                                && said.value().equals(winner.value()))
-                        .toList()));
-    }
-
-    private static Tau strength(List<Image.Witness> supports) {
-        return Doubt.strength(
-                supports.size(),
-                supports.stream().mapToInt(one -> one.claim().depth()).min().orElse(0));
-    }
-
-    /** Rows with the same UNIQUE values have the same key. That says nothing of the rows that their keys refer to. */
-    private void unifyKeys(Image row, int rule) {
-        Rel.Access unique = rel.sameRows.get(rule);
-        List<Value> values = row.at(unique.columns());
-        List<Image.Witness> same = values.contains(Value.NULL)
-                ? List.of()
-                : speaker.tables.find(unique, values).stream()
-                        .filter(other -> other.at(unique.columns()).equals(values))
-                        .flatMap(other -> other.witnesses().stream())
-                        .toList();
-        for (int column : rel.key) {
-            int place = rel.keyPlace[column];
-            if (same.size() > 1
-                    && !rel.isReference[column]
-                    && Arrays.stream(unique.columns()).noneMatch(other -> other == column)) {
-                bindTo(
-                        same.stream()
-                                .map(one -> one.claim()
-                                        .support()
-                                        .with(one.part().key().get(place), Cell.Kind.ENTERED))
-                                .min(Comparator.comparing(Cell::value, Binding.FIRMEST_FIRST))
-                                .orElseThrow(),
-                        speaker.key.get(place),
-                        (rule + 1) * rel.width + column,
-                        strength(same));
-            }
-        }
-    }
-
-    private void unify(List<Cell> same, int reason, Tau strength) {
-        same.stream()
-                .min(Comparator.comparing(Cell::value, Binding.FIRMEST_FIRST))
-                .ifPresent(firmest -> same.forEach(cell -> bindTo(firmest, cell.value(), reason, strength)));
-    }
-
-    /** One that is filled, or whose row is edited, stays what it is. */
-    private void bindTo(Cell firmer, Value placeholder, int reason, Tau strength) {
-        if (Unknown.isNameless(placeholder)
-                && !placeholder.equals(firmer.value())
-                && fill(placeholder) == null
-                && !isEdited(placeholder)) {
-            Cell found = offer(firmer.with(speaker.tables.binding.local(firmer.value()), Cell.Kind.ENTERED))
-                    .seeing(strength);
-            speaker.bind(plan.self, placeholder, Binding.FOUND, found, speaker.source(-1 - ((long) reason << 32)));
-        }
-    }
-
-    private boolean isEdited(Value parent) {
-        return plan.owners.stream()
-                .flatMap(owner -> world.state(owner, List.of(parent)).lives(owner).stream())
-                .anyMatch(life -> !life.marks.isEmpty()
-                        || Stream.concat(
-                                        life.patches.stream(),
-                                        life.statements.stream().map(Statement::claim))
-                                .flatMap(claim -> Arrays.stream(claim.cells()))
-                                .anyMatch(cell -> cell != null && cell.isCorrection()));
-    }
-
-    private void addParents(Image child, int column, Value placeholder) {
-        for (Table.ForeignKey reference : rel.table.foreignKeys()) {
-            Rel parent = plan.rel(reference.parent());
-            if (!reference.columns().contains(column)
-                    || !reference.parentColumns().equals(parent.table.key())) {
-                continue;
-            }
-            List<Value> key = reference.columns().stream()
-                    .map(c -> c == column ? placeholder : child.winner(c).value())
-                    .toList();
-            List<Cell> offers = speaker.tables.binding.offers(placeholder);
-            boolean isElsewhere =
-                    (!offers.isEmpty() && offers.getFirst().isInsert()) || (parent == rel && key.equals(speaker.key));
-            if (!isElsewhere && !key.contains(Value.NULL) && !isStated(speaker.tables.row(parent, key))) {
-                Cell exists = child.support().support();
-                Claim claim = new Claim(
-                        Binding.BIRTH,
-                        exists.by(exists.route().plus(Route.place(parent.id, -1)), exists.taint()),
-                        List.of(),
-                        Tau.NONE,
-                        child.support().depth() + 1,
-                        0,
-                        Tau.NONE,
-                        new Cell[0]);
-                speaker.give(new Given(
-                        plan.self,
-                        Plan.SCOUT,
-                        key,
-                        List.of(new Value.Int(parent.index), Value.NULL),
-                        0,
-                        speaker.source(-2 - parent.index),
-                        claim));
-            }
-        }
-    }
-
-    private static boolean isStated(@Nullable Image parent) {
-        return parent != null
-                && parent.witnesses().stream()
-                        .anyMatch(witness -> !witness.claim().birth().equals(Binding.BIRTH));
     }
 
     /** A fill is lost if it was made after its row had left, or if that row goes on under another id. */
@@ -427,7 +256,7 @@ final class Directory {
             if (ghost != null
                     && !ghost.isDeleted
                     && (fills.getLast().stamp().isAfter(ghost.left)
-                            || unbound.goesOnElsewhere(rel, ghost)
+                            || new Orphans(unbound).goesOnElsewhere(rel, ghost)
                             || (row != null && row.life().births.any(ghost.births::has)))) {
                 speaker.bind(
                         plan.self,

@@ -1,8 +1,10 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
@@ -80,6 +82,10 @@ public final class Life {
                 || isDeleted != other.isDeleted
                 || isDead != other.isDead
                 || isHidden != other.isHidden
+                || (rel.naming == null
+                        && rel.key.length == 1
+                        && rel.mayBeUnknown[rel.key[0]]
+                        && isEdited() != other.isEdited())
                 || isRekeyed != other.isRekeyed
                 || (isRekeyed
                         && !(patches.equals(other.patches)
@@ -160,5 +166,13 @@ public final class Life {
         life.since = start.latest();
         life.statements = in.list(() -> Statement.read(in, txn));
         return life;
+    }
+
+    /** Whether somebody has updated it here, or corrected it anywhere. */
+    boolean isEdited() {
+        return !marks.isEmpty()
+                || Stream.concat(patches.stream(), statements.stream().map(Statement::claim))
+                        .flatMap(claim -> Arrays.stream(claim.cells()))
+                        .anyMatch(cell -> cell != null && cell.isCorrection());
     }
 }

@@ -2,11 +2,9 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /** Sorts an item's inputs into rows: the lives now, from the lives at the end of the last transaction. */
 final class Lives {
@@ -148,7 +146,7 @@ final class Lives {
             }
         }
         Life former = first != null && first.isLive() ? first : null;
-        order(life, former != null ? former.statements : List.of());
+        new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.since = former != null ? former.since : state.txn;
         if (former != null) {
             life.homes = former.homes;
@@ -209,7 +207,7 @@ final class Lives {
         ghost.isDeleted = !state.erasures.isEmpty()
                 && ghost.statements.stream().noneMatch(one -> one.births().any(birth -> counts(one, birth)));
         attachEdits(ghost);
-        order(ghost, old.statements);
+        new Seniority(state, rel).order(ghost, old.statements);
         return ghost;
     }
 
@@ -242,192 +240,6 @@ final class Lives {
                 life.marks = State.plus(life.marks, mark);
             }
         }
-    }
-
-    /** A parent's supports keep the places that they had, so that one more changes nothing in its children. */
-    private void order(Life life, List<Statement> seniors) {
-        if (rel.isParent && life.isLive() && !life.patches.isEmpty()) {
-            life.patches.removeIf(patch -> isStated(patch, life.statements));
-        }
-        if (life.patches.size() > 1) {
-            life.patches.sort(Comparator.comparingInt(Claim::hashCode));
-        }
-        if (life.statements.size() > 1) {
-            // Round a recursion the shallowest must speak, since deductions take their depth from it.
-            boolean keepsPlaces = rel.isParent && !rel.atlas.recursion.isAround(rel.id);
-            life.statements.sort(keepsPlaces ? (one, other) -> compareAsParents(one, other, seniors) : Statement.ORDER);
-            boolean mayRepeatMembers = rel.isParent && !life.isDisputed(rel);
-            for (int i = 1; i < life.statements.size(); i++) {
-                Statement statement = life.statements.get(i);
-                boolean mayRepeat = statement.claim().is(Claim.DEDUCED)
-                        || (rel.isParent
-                                && (mayRepeatMembers || statement.members().size() == 0));
-                if (mayRepeat && isRepetition(statement, life.statements.subList(0, i))) {
-                    life.statements.remove(i--);
-                }
-            }
-        }
-    }
-
-    /** A return that brings only inserts which a support has brought already is no news either. */
-    private static boolean isStated(Claim patch, List<Statement> statements) {
-        for (int c = 0; c < patch.cells().length; c++) {
-            Cell theirs = patch.cell(c);
-            boolean isStated = theirs == null;
-            for (int i = 0;
-                    !isStated && theirs != null && theirs.isInsert() && theirs.next() == null && i < statements.size();
-                    i++) {
-                isStated = statements.get(i).claim().cell(c) instanceof Cell mine
-                        && !mine.route().isCopy
-                        && mine.age().equals(theirs.age())
-                        && mine.kind() == theirs.kind()
-                        && mine.taint().equals(theirs.taint())
-                        && mine.value().equals(theirs.value());
-            }
-            if (!isStated) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Of those that have come the same way, the one with the later values is the first. */
-    private static int compareAsParents(Statement one, Statement other, List<Statement> seniors) {
-        int order = one.claim().support().taint().size()
-                - other.claim().support().taint().size();
-        order = order != 0 ? order : Boolean.compare(other.isOwn(), one.isOwn());
-        order = order != 0 ? order : place(one, seniors) - place(other, seniors);
-        order = order != 0 ? order : one.claim().depth() - other.claim().depth();
-        order = order != 0
-                ? order
-                : one.claim().support().age().compareTo(other.claim().support().age());
-        order = order != 0 ? order : one.claim().birth().compareTo(other.claim().birth());
-        for (int c = 0;
-                order == 0
-                        && c
-                                < Math.max(
-                                        one.claim().cells().length,
-                                        other.claim().cells().length);
-                c++) {
-            order = compareByNews(other.claim().cell(c), one.claim().cell(c));
-        }
-        for (int i = 0; order == 0 && i < seniors.size(); i++) {
-            order = Boolean.compare(
-                    seniors.get(i).claim().equals(other.claim()),
-                    seniors.get(i).claim().equals(one.claim()));
-        }
-        return order != 0 ? order : Statement.ORDER.compare(one, other);
-    }
-
-    /** The latest update, then the earliest insert, then nothing. */
-    private static int compareByNews(@Nullable Cell one, @Nullable Cell other) {
-        int weight = weight(one);
-        return one == null || other == null || weight != weight(other) || weight == -2
-                ? weight - weight(other)
-                : weight * Integer.signum(one.age().compareTo(other.age()));
-    }
-
-    private static int weight(@Nullable Cell cell) {
-        return cell == null || cell.kind() != Cell.Kind.ENTERED ? -2 : cell.isInsert() ? -1 : 1;
-    }
-
-    private static int place(Statement statement, List<Statement> seniors) {
-        int place = 0;
-        while (place < seniors.size()
-                && seniors.get(place) != statement
-                && !seniors.get(place).claim().hasSupportOf(statement.claim())) {
-            place++;
-        }
-        return place;
-    }
-
-    /** A parent that comes once more, by a route that opens no further way, is no news to its children. Nor is a deeper deduction. */
-    private boolean isRepetition(Statement statement, List<Statement> better) {
-        List<Claim> alike = new ArrayList<>();
-        for (Statement other : better) {
-            if (saysAllOf(other.claim(), statement.claim())) {
-                alike.add(other.claim());
-            }
-        }
-        for (int table : alike.isEmpty() ? new int[0] : rel.targets) {
-            int place = Route.place(table, -1);
-            if (alike.getFirst().route().visited(place, false)
-                    && !statement.claim().route().visited(place, false)
-                    && alike.stream().allMatch(claim -> claim.route().visited(place, false))) {
-                return false;
-            }
-        }
-        return !alike.isEmpty()
-                && (statement.members().size() == 0
-                        || statement.claim().is(Claim.DEDUCED)
-                        || !isFirstFromAnInheritor(statement.claim(), better));
-    }
-
-    /** A value is not returned to a child that states it, so it must be known which tables' children do. */
-    private boolean isFirstFromAnInheritor(Claim claim, List<Statement> better) {
-        for (int c = 0; c < rel.width; c++) {
-            for (int table : claim.cell(c) == null ? new int[0] : rel.inheritors[c]) {
-                boolean isFirst =
-                        claim.cell(c) instanceof Cell said && said.route().touches(table);
-                for (int i = 0; isFirst && i < better.size(); i++) {
-                    isFirst = better.get(i).members().size() == 0
-                            || !(better.get(i).claim().cell(c) instanceof Cell cell
-                                    && cell.route().touches(table));
-                }
-                if (isFirst) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    private boolean saysAllOf(Claim one, Claim other) {
-        for (int c = 0; c < other.cells().length; c++) {
-            Cell mine = one.cell(c);
-            Cell theirs = other.cell(c);
-            if (theirs != null
-                    && (mine == null
-                            || theirs.next() != null
-                            || mine.kind() != theirs.kind()
-                            || !mine.taint().equals(theirs.taint())
-                            || !(mine.age().equals(theirs.age())
-                                    ? mine.value().equals(theirs.value())
-                                    : makesStale(mine, theirs, c)))) {
-                return false;
-            }
-        }
-        return (other.is(Claim.DEDUCED) || (one.birth().equals(other.birth()) && one.flags() == other.flags()))
-                && one.support().taint().equals(other.support().taint());
-    }
-
-    /** One peer has entered both. Either it has updated the other value since, or it has only inserted this one once more. */
-    private boolean makesStale(Cell mine, Cell theirs, int column) {
-        if (mine.author().origin() != theirs.author().origin()
-                || mine.needs().size() > 1
-                || theirs.isCorrection()
-                || mine.route().isCopy) {
-            return false;
-        } else if (!mine.isInsert()) {
-            return mine.age().isAfter(theirs.age());
-        }
-        return theirs.isInsert() && mine.value().equals(theirs.value()) && !isGainsaid(mine, theirs.age(), column);
-    }
-
-    private boolean isGainsaid(Cell said, Tau until, int column) {
-        for (Mark mark : state.marks) {
-            if (mark.column() == column && mark.stamp().isBefore(until)) {
-                return true;
-            }
-        }
-        for (Statement input : state.inputs) {
-            if (input.claim().cell(column) instanceof Cell cell
-                    && cell.kind() == Cell.Kind.ENTERED
-                    && !cell.value().equals(said.value())) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Whether a return gives one of an own row's key columns a value that beats the insert. */

@@ -261,7 +261,12 @@ public final class Speaker {
             }
         }
         if (isLocal) {
-            new Directory(this).speak(row);
+            Tables unbound = new Tables(plan, tables.world, true);
+            new Directory(this, unbound).speak(row);
+            new Equalities(this, unbound).speak(row);
+            if (row != null) {
+                new PlaceholderParents(this).speak(row);
+            }
         } else {
             if (row != null) {
                 scout(row);

@@ -128,7 +128,7 @@ public final class Tables {
         }
     }
 
-    private static boolean contains(List<Image.Piece> parts, Image.Piece other) {
+    static boolean contains(List<Image.Piece> parts, Image.Piece other) {
         return parts.stream()
                 .anyMatch(part ->
                         part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
@@ -190,45 +190,6 @@ public final class Tables {
                         ? List.of()
                         : ghosts(rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
         return merged(rel, parts, 1);
-    }
-
-    /** The strays that came too late for their row, or that it has left behind. The others wait for it to return, or have followed it. */
-    public List<Mark> orphans(Rel rel, List<Value> key) {
-        State state = world.state(rel, key);
-        if (rel.isBindings) {
-            return plan.owners.stream().allMatch(owner -> row(owner, key) == null)
-                    ? Binding.lostFills(state)
-                    : List.of();
-        }
-        return state.strays(rel).stream()
-                .filter(mark -> state.lives(rel).stream()
-                        .noneMatch(life -> life.births.has(mark.birth())
-                                && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
-                                        || hasHeir(rel, new Image.Piece(key, life)))))
-                .toList();
-    }
-
-    boolean goesOnElsewhere(Rel rel, Life ghost) {
-        return ghost.births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
-                .anyMatch(key -> world.state(rel, key).live(rel) instanceof Life next
-                        && next.birth.equals(birth)
-                        && next.since.isAtLeast(ghost.left)));
-    }
-
-    private boolean hasHeir(Rel rel, Image.Piece ghost) {
-        List<List<Value>> keys =
-                new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
-        keys.add(
-                rel.naming == null
-                        ? ghost.key()
-                        : List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left)));
-        return keys.stream()
-                .anyMatch(key -> (row(rel, key) instanceof Image row && contains(row.parts(), ghost))
-                        || (!key.equals(ghost.key())
-                                && ghosts(rel, key).stream()
-                                        .anyMatch(later -> later.life().isDead
-                                                && later.life().left.isAfter(ghost.life().left)
-                                                && contains(ghost(rel, later).parts(), ghost))));
     }
 
     Image resolved(Image row) {
@@ -357,5 +318,10 @@ public final class Tables {
         return !reference.parentColumns().equals(parent.table.key())
                 || !find(parent.byKey, key).isEmpty()
                 || lingering(parent.byKey, key) != null;
+    }
+
+    /** The own corrections and fills under this key that have found no row. */
+    public List<Mark> orphans(Rel rel, List<Value> key) {
+        return new Orphans(this).under(rel, key);
     }
 }

@@ -1,0 +1,104 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One head atom of one match, with the support of its anchor that speaks.
+ *
+ * @param tables those in which the match was found, which for a ghost are of its last moment
+ * @param ghost null, unless the match is of a row that has left
+ */
+record Derivation(
+        Speaker speaker,
+        Tables tables,
+        Target target,
+        Match match,
+        Image.Witness witness,
+        @Nullable Life ghost) {
+    Image row(int atom) {
+        return match.rows()[atom];
+    }
+
+    /** The same for all that this head says for this anchor, under whatever key. */
+    int line() {
+        return Long.hashCode(mix(
+                mix(target.id, witness.part().life().birth.hash()),
+                target.anchor == match.join().start ? 0 : witness.part().key().hashCode()));
+    }
+
+    /** A combination is as old as the latest of its rows. */
+    Tau birth() {
+        return target.combines
+                ? Arrays.stream(match.rows())
+                        .map(row -> row.life().birth)
+                        .max(Tau::compareTo)
+                        .orElseThrow()
+                : witness.part().life().birth;
+    }
+
+    /** A cell's values. A child reads its parent's face first. */
+    List<Cell> read(Spot spot) {
+        Image row = match.rows()[spot.atom()];
+        int position = row.rel().keyPlace[spot.column()];
+        if (spot.atom() == target.anchor
+                && position >= 0
+                && witness != row.witnesses().getFirst()) {
+            return List.of(witness.claim().support().with(witness.part().key().get(position), Cell.Kind.ENTERED));
+        }
+        List<Cell> cells = row.cells().get(spot.column());
+        if (spot.atom() == target.anchor
+                && row.parts().size() > 1
+                && cells.getFirst().verb() == Cell.Verb.UPDATE
+                && row.rel().naming != null
+                && Arrays.stream(row.rel().naming).anyMatch(column -> column == spot.column())
+                && new Tables(speaker.plan, tables.world, true)
+                                .row(row.rel(), witness.part().key())
+                        instanceof Image alone) {
+            // Rows that are one by their names each keep their own, so that they part everywhere when one is renamed.
+            cells = alone.cells().get(spot.column());
+        }
+        if (cells.size() > 1 && !target.choosers.get(spot.atom()).isEmpty()) {
+            cells = new ArrayList<>(cells);
+            cells.addFirst(row.face(spot.column()));
+        }
+        return cells;
+    }
+
+    /** The value that counts in a cell: a loser if one is put in its place, else the winner. */
+    Cell input(Spot spot, Map<Spot, Cell> losers) {
+        return !losers.isEmpty() && losers.get(spot) instanceof Cell loser
+                ? loser
+                : read(spot).getFirst();
+    }
+
+    static boolean hasBeenThere(Target target, Image.Witness witness) {
+        return witness.claim().route().visited(target.place(), target.gathers);
+    }
+
+    Home homeHere(int atom, Image.Piece part) {
+        boolean isOwn = atom == target.anchor && witness.statement().isOwn();
+        List<Value> key = isOwn ? witness.storedKey() : part.key();
+        boolean isOpen = true;
+        for (int i = 0; i < key.size(); i++) {
+            isOpen &= !key.get(i).isReal() || match.join().isKeySelected[atom][i];
+        }
+        return new Home(
+                target.rule.tables[atom],
+                part.life().birth,
+                isOpen ? key : speaker.plan.seal.close(key),
+                true,
+                isOwn && row(atom).rel().canMove);
+    }
+
+    static long mix(long hash, long more) {
+        return Long.rotateLeft((hash ^ more) * 0x9E3779B97F4A7C15L, 29);
+    }
+}

@@ -1,0 +1,181 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Expression.Literal;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a match supports a row further on, or is a return: an update of the row that it came from. */
+final class Destination {
+    private final Derivation derivation;
+    private final Speaker speaker;
+    private final Target target;
+    private final Rule rule;
+    private final Image.Witness witness;
+    private final @Nullable Life ghost;
+    private final Translation translation;
+    private @Nullable Home home;
+    private Kind kind = Kind.SUPPORT;
+
+    enum Kind {
+        SUPPORT,
+        RETURN,
+        /** A return that gives its home another key. */
+        MOVE
+    }
+
+    Destination(Derivation derivation, Translation translation) {
+        this.derivation = derivation;
+        speaker = derivation.speaker();
+        target = derivation.target();
+        rule = derivation.target().rule;
+        witness = derivation.witness();
+        ghost = derivation.ghost();
+        this.translation = translation;
+    }
+
+    /** Null for a return that has no home to go to. */
+    @Nullable
+    Address find(List<Value> key) {
+        home = rule.tables[target.anchor] == target.table
+                ? derivation.homeHere(target.anchor, witness.part())
+                : Home.in(witness.claim().homes(), target.table);
+        boolean hasHomesKey = home != null && speaker.plan.seal.matches(home.key(), key);
+        boolean keepsHomesKey = hasHomesKey
+                || (home != null
+                        && !target.gathers
+                        && Collections.disjoint(
+                                target.identity, target.atom.table().key()));
+        if (target.combines || isNewSibling()) {
+            kind = Kind.SUPPORT;
+        } else if (!keepsHomesKey && movesHome()) {
+            kind = Kind.MOVE;
+        } else {
+            kind = comesBack(keepsHomesKey) ? Kind.RETURN : Kind.SUPPORT;
+        }
+        if (kind == Kind.RETURN && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(home, key))) {
+            speaker.stop(rule);
+        }
+        return kind == Kind.SUPPORT
+                ? new Address(key, derivation.birth())
+                : home == null ? null : new Address(home.key(), home.birth());
+    }
+
+    /** Only to be asked after {@link #find}. */
+    Kind kind() {
+        return kind;
+    }
+
+    private boolean movesHome() {
+        return home != null
+                && home.canMove()
+                && !target.gathers
+                && Derivation.hasBeenThere(target, witness)
+                && target.identity.stream().anyMatch(this::isCorrectedKey);
+    }
+
+    /** A row comes back if it has been there, or if its name has. It is a new row if an update has given it another key. */
+    private boolean comesBack(boolean hasHomesKey) {
+        boolean isEcho = Derivation.hasBeenThere(target, witness);
+        for (int column : isEcho && (hasHomesKey || ghost != null) ? List.<Integer>of() : target.identity) {
+            Translation.Result result = translation.identity(column);
+            if (ghost == null && !hasHomesKey && isCorrectedKey(column)) {
+                return false;
+            }
+            isEcho |= result.isEcho() && !result.cause().route().isReturned && home != null;
+            for (Spot child : target.references) {
+                Route route = derivation.read(child).getFirst().route();
+                if (Home.in(derivation.row(child.atom()).support().homes(), target.table) instanceof Home childs
+                        && route.visited(target.formulas[column].place(), true)
+                        && !route.isReturned
+                        && !isOnlyBeside(route, column)) {
+                    home = home != null ? home : childs;
+                    isEcho = true;
+                }
+            }
+        }
+        return isEcho;
+    }
+
+    boolean isCorrectedKey(int column) {
+        Translation.Result result = translation.identity(column);
+        return !result.isEcho() && !result.cell().isInsert() && !isOnlyRenamed(target.formulas[column]);
+    }
+
+    /** An invented id follows its row's renames. So only a new reference gives a child another key there. */
+    private boolean isOnlyRenamed(Target.Formula reference) {
+        return rule.isInvented(reference.term())
+                && reference.reads().stream()
+                        .allMatch(spot -> spot.atom() != target.anchor
+                                || derivation.read(spot).getFirst().isInsert());
+    }
+
+    /** A child that was only joined with a parent did not read its key there. */
+    private boolean isOnlyBeside(Route route, int column) {
+        return target.formulas[column].place() == target.place() && !route.wasIn(target.place());
+    }
+
+    /** Its row came from the rows that other heads return to, and has since got a value for this head. That is for a row of its own. */
+    private boolean isNewSibling() {
+        return !target.rivals.isEmpty()
+                && home != null
+                && ghost == null
+                && derivation.row(target.anchor).witnesses().stream()
+                        .allMatch(other -> !(Home.in(other.claim().homes(), target.table) instanceof Home theirs)
+                                || isRivals(theirs))
+                && Arrays.stream(target.formulas)
+                        .filter(formula -> formula != null && formula.place() != target.place())
+                        .flatMap(formula -> formula.owners().stream())
+                        .flatMap(spot -> derivation.read(spot).stream())
+                        .anyMatch(cell -> cell.kind().compareTo(Cell.Kind.REPLACED) >= 0
+                                && !cell.route().touches(target.table));
+    }
+
+    private boolean isRivals(Home other) {
+        return !Seal.isSealed(other.key())
+                && target.rivals.stream()
+                        .anyMatch(term -> other.key()
+                                .get(target.atom.table().key().indexOf(term.column()))
+                                .equals(((Literal) term.value()).value()));
+    }
+
+    private boolean differsBeyondIds(Home home, List<Value> key) {
+        IntPredicate isId = i -> Unknown.NAMED.is(key.get(i))
+                || rule.isInvented(
+                        Atoms.term(target.atom, target.atom.table().key().get(i)));
+        return Seal.isSealed(home.key())
+                ? IntStream.range(0, key.size()).noneMatch(isId)
+                : IntStream.range(0, key.size())
+                        .anyMatch(i ->
+                                !isId.test(i) && !key.get(i).equals(home.key().get(i)));
+    }
+
+    /** Of several rows there, a value goes back to the one whose value it has replaced. */
+    Address homeOf(Target.Formula formula, Address usual) {
+        Spot spot = formula.owners().getFirst();
+        Address found = usual;
+        Cell strongest = null;
+        for (int i = 0;
+                spot.atom() == target.anchor
+                        && i < witness.part().life().statements.size();
+                i++) {
+            Claim claim = witness.part().life().statements.get(i).claim();
+            Cell said = claim.cell(spot.column());
+            if (said != null
+                    && Home.in(claim.homes(), target.table) instanceof Home theirs
+                    && (strongest == null || derivation.row(spot.atom()).rel().compareStrength(said, strongest) < 0)) {
+                strongest = said;
+                found = new Address(theirs.key(), theirs.birth());
+            }
+        }
+        return found;
+    }
+}

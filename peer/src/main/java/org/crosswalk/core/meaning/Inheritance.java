@@ -1,0 +1,112 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whose a value is that a child reads from its parent, and whether it is an echo. */
+final class Inheritance {
+    private final Derivation derivation;
+    private final Speaker speaker;
+    private final Target target;
+    private final Rule rule;
+    private final Match match;
+    private final Image.Witness witness;
+    private final boolean isReturn;
+
+    Inheritance(Derivation derivation, boolean isReturn) {
+        this.derivation = derivation;
+        speaker = derivation.speaker();
+        target = derivation.target();
+        rule = derivation.target().rule;
+        match = derivation.match();
+        witness = derivation.witness();
+        this.isReturn = isReturn;
+    }
+
+    /** The latest of the cells that chose this atom's row, or null if it is no look-up. */
+    @Nullable
+    Cell choice(int atom, Map<Spot, Cell> losers, int place) {
+        Cell latest = null;
+        for (Spot spot : target.choosers.get(atom)) {
+            Cell cell = derivation.input(spot, losers);
+            boolean isOwnKeyComeBack = place == target.place() && cell.route().visited(place, true) && !cell.isInsert();
+            if (!isOwnKeyComeBack
+                    && (target.choosers.get(spot.atom()).isEmpty() || !cell.isInsert())
+                    && (latest == null || Translation.isLater(cell, latest, place))) {
+                latest = cell;
+            }
+        }
+        return latest;
+    }
+
+    /** A parent's value goes on as the child's. Its name is the reference itself, and a later move takes its values along. */
+    Translation.Result fromParent(int place, Spot spot, Cell answer, Cell choice, boolean isWinner) {
+        List<Integer> naming = speaker.plan.atlas.naming(rule.tables[spot.atom()]);
+        boolean isName = naming != null && naming.contains(spot.column());
+        boolean hasBeenThere = answer.route().visited(place, true);
+        if (isName && (answer.isInsert() || answer.age().isBefore(choice.age()) || hasBeenThere)) {
+            Cell reference = choice.by(choice.route().plus(rule.place(spot)), choice.taint());
+            return new Translation.Result(reference, choice, choice.route().visited(place, choice.route().isCopy));
+        }
+        boolean isHomesChoice = isReturn && choice.route().touches(target.table);
+        boolean isMoved =
+                !choice.isInsert() && choice.age().isAtLeast(answer.age()) && !isName && !isHomesChoice && isWinner;
+        Value stated = isReturn && !isName ? statedByHome(spot, isHomesChoice) : Value.NULL;
+        boolean keepsItsOwn = isHomesChoice
+                && choice.value() instanceof Value.Placeholder
+                && choice.isInsert()
+                && stated.isReal()
+                && (hasBeenThere || answer.isInsert());
+        boolean isEcho =
+                (choice.route().visited(place, false) && !isName) || Translation.isCopyOf(answer, place) || keepsItsOwn;
+        boolean isStated = hasBeenThere && stated.isReal() && stated.equals(answer.value());
+        Cell edit = isMoved ? choice : answer;
+        Cell.Verb verb = isReturn && !isHomesChoice && choice.isCorrection() ? Cell.Verb.CORRECTION : edit.verb();
+        return new Translation.Result(
+                new Cell(
+                        answer.value(),
+                        answer.kind(),
+                        verb,
+                        answer.author(),
+                        edit.age(),
+                        edit.causes().with(choice.causes()),
+                        answer.needs(),
+                        answer.taint(),
+                        choice.route().under(answer.route()),
+                        Tau.NONE,
+                        null),
+                answer,
+                isEcho || isStated,
+                isStated && !isEcho);
+    }
+
+    /** What the child at home has itself said of this cell of its parent. If the parent's members agree, it is what they all say. */
+    private Value statedByHome(Spot spot, boolean isHomesChoice) {
+        Cell guess = null;
+        Tau child = witness.claim().birth();
+        for (Image.Witness parent : match.rows()[spot.atom()].witnesses()) {
+            Cell said = parent.claim().cell(spot.column());
+            Stamps members = parent.statement().members();
+            if (said == null || !said.route().touches(target.table)) {
+
+            } else if (members.size() == 0
+                    ? parent.claim().birth().equals(child)
+                    : parent.part().life().isDisputed(match.rows()[spot.atom()].rel())
+                            ? members.has(child)
+                            : isHomesChoice) {
+                return said.route().isCopy ? Value.NULL : said.value();
+            } else if (isHomesChoice
+                    && members.size() >= State.MOST_MEMBERS
+                    && (guess == null || said.route().isCopy)) {
+                guess = said;
+            }
+        }
+        return guess == null || guess.route().isCopy ? Value.NULL : guess.value();
+    }
+}

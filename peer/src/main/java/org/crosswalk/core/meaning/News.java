@@ -1,0 +1,224 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the values that a match sends. News replaces what its claim said, and an echo is not sent. */
+final class News {
+    private final Derivation derivation;
+    private final Speaker speaker;
+    private final Atlas atlas;
+    private final Target target;
+    private final Rule rule;
+    private final Image.Witness witness;
+    private final @Nullable Life ghost;
+    private final int line;
+    private final Translation translation;
+    private final Destination destination;
+    private final boolean isReturn;
+    private final Map<Address, Cell[]> said = new LinkedHashMap<>(2);
+
+    News(Derivation derivation, Translation translation, Destination destination) {
+        this.derivation = derivation;
+        speaker = derivation.speaker();
+        atlas = derivation.speaker().plan.atlas;
+        target = derivation.target();
+        rule = derivation.target().rule;
+        witness = derivation.witness();
+        ghost = derivation.ghost();
+        line = derivation.line();
+        this.translation = translation;
+        this.destination = destination;
+        isReturn = destination.kind() != Destination.Kind.SUPPORT;
+    }
+
+    /** The cells for each row that is addressed. Only a return can have several, or none. */
+    Map<Address, Cell[]> all(Address to) {
+        if (!isReturn && ghost == null) {
+            said.put(to, new Cell[target.formulas.length]);
+        }
+        for (Target.Formula formula : target.formulas) {
+            if (formula != null && formula.place() != target.place()) {
+                send(formula, isReturn ? destination.homeOf(formula, to) : to);
+            }
+        }
+        if (destination.kind() == Destination.Kind.MOVE) {
+            sendKey(to);
+        }
+        return said;
+    }
+
+    /** News replaces what the claim said. An echo is not sent: the claim goes on saying what it did, while that edit stands. */
+    private void send(Target.Formula formula, Address to) {
+        if (isReturn && !speaker.remembersReturns() && translation.isOnlyEcho(formula)) {
+            return;
+        }
+        List<Cell> cells = new ArrayList<>(1);
+        List<Translation.Result> results = translation.all(formula);
+        Map<Address, Cell> standing =
+                isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula) : Map.of();
+        for (Translation.Result result : results) {
+            Cell cell = result.cell();
+            boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula);
+            boolean takesBack = result.isOnlyStated()
+                    && standing.get(to) instanceof Cell sent
+                    && !sent.value().equals(cell.value())
+                    && sent.age().isBefore(cell.age());
+            speaker.hasRecalled |= takesBack;
+            if ((!result.isEcho() || takesBack) && (!isReturn || (mayReturn && !wentElsewhere(cell, to, standing)))) {
+                cells.add(cell);
+            } else if (!isReturn
+                    && (target.identity.contains(formula.column()) || (isName(formula) && !standing.containsKey(to)))) {
+                cells.add(cell.replaced());
+            } else {
+                speaker.hasRecalled |= results.size() > 1 || !standing.isEmpty();
+                if (standing.get(to) instanceof Cell earlier) {
+                    cells.add(earlier);
+                }
+                if (!isReturn && needsCopy(formula, result, standing.containsKey(to))) {
+                    cells.add(target.gathers ? cell.replaced() : cell);
+                }
+            }
+        }
+        say(to, formula, cells);
+        standing.forEach((other, cell) -> {
+            if (isReturn && !other.equals(to) && cell.isCorrection()) {
+                say(other, formula, new ArrayList<>(List.of(cell)));
+            }
+        });
+    }
+
+    /** The parts of the key that differ from its home's. They all belong to the latest correction of it. */
+    private void sendKey(Address to) {
+        Cell latest = target.identity.stream()
+                .filter(destination::isCorrectedKey)
+                .map(column -> translation.identity(column).cell())
+                .max(Comparator.comparing(Cell::age))
+                .orElseThrow();
+        for (int column : target.identity) {
+            Value value = translation.identity(column).cell().value();
+            if (Seal.isSealed(to.key())
+                    || !Unknown.usual(to.key().get(target.atom.table().key().indexOf(column)))
+                            .equals(Unknown.usual(value))) {
+                say(
+                        to,
+                        target.formulas[column],
+                        new ArrayList<>(List.of(latest.with(value, Cell.Kind.ENTERED)
+                                .by(latest.route().flagged(true, false), latest.taint()))));
+            }
+        }
+    }
+
+    private boolean isName(Target.Formula formula) {
+        return atlas.naming(target.table) instanceof List<Integer> naming && naming.contains(formula.column());
+    }
+
+    /** A correction stays addressed to the row that it was first sent to. */
+    private static boolean wentElsewhere(Cell cell, Address to, Map<Address, Cell> standing) {
+        boolean wentElsewhere = false;
+        for (Map.Entry<Address, Cell> sent : standing.entrySet()) {
+            if (sent.getValue().causes().equals(cell.causes()) && cell.isCorrection()) {
+                if (sent.getKey().equals(to)) {
+                    return false;
+                }
+                wentElsewhere = true;
+            }
+        }
+        return wentElsewhere;
+    }
+
+    /** An outgoing claim takes an echo along if its row would lack it. */
+    private boolean needsCopy(Target.Formula formula, Translation.Result result, boolean hasOther) {
+        Route route = result.cause().route();
+        return rule.isInvented(formula.term())
+                || Derivation.hasBeenThere(target, witness)
+                || (!hasOther && result.cell().isCorrection() && !target.isCounted)
+                || (route.isReturned
+                        && (!hasOther
+                                || Arrays.stream(target.formulas)
+                                        .noneMatch(other -> other != null && route.wasIn(other.place()))));
+    }
+
+    /** By address, the latest value that this line has sent whose edit still stands. */
+    private Map<Address, Cell> standing(Target.Formula formula) {
+        Map<Address, Cell> standing = Map.of();
+        for (Given given : speaker.memory) {
+            Claim claim = given.claim();
+            if (given.line() != line
+                    || given.head() != target.id
+                    || claim.is(Claim.NAME)
+                    || isReturn == (claim.exists() || claim.is(Claim.LATE))) {
+                continue;
+            }
+            Address address = new Address(given.row(), claim.birth().isSome() ? claim.birth() : claim.member());
+            for (Cell cell = (claim.member().isNone() ? claim : claim.datedBy(claim.member())).cell(formula.column());
+                    cell != null;
+                    cell = cell.next()) {
+                if (translation.stands(cell, formula)
+                        && !(translation.isClearedSince(formula, cell) && !speaker.saidLast(given))) {
+                    standing = standing.isEmpty() ? new LinkedHashMap<>(2) : standing;
+                    standing.merge(
+                            address,
+                            cell.before(null),
+                            (one, other) -> one.age().isAfter(other.age()) ? one : other);
+                }
+            }
+        }
+        return standing;
+    }
+
+    private void say(Address to, Target.Formula formula, List<Cell> cells) {
+        if (!target.distrusted.isEmpty()) {
+            cells.removeIf(cell -> cell.taint().meets(target.distrusted));
+        }
+        // Each child has a blank of its own, so no two would say the same. One that this head invents is the same for
+        // all.
+        if (target.isCounted
+                && target.isGathered(formula)
+                && !target.identity.contains(formula.column())
+                && !rule.isInvented(formula.term())) {
+            cells.removeIf(cell -> Unknown.BLANK.is(cell.value()));
+        }
+        if (ghost != null) {
+            cells.removeIf(cell -> !isKept(cell, formula)
+                    || (Tau.max(ghost.left, cell.age()).isBefore(rule.changed) && !speaker.hasSent(target.peer, cell)));
+            cells.addAll(isReturn || ghost.left.isBefore(rule.added) ? List.of() : translation.undoneSince(formula));
+        }
+        if (!cells.isEmpty()) {
+            said.computeIfAbsent(to, _ -> new Cell[target.formulas.length])[formula.column()] = Cell.chain(
+                    cells.size() == 1 ? cells : cells.stream().distinct().toList());
+        }
+    }
+
+    /**
+     * A ghost sends corrections. If it was deleted here, or moved to this row by a correction, it also leaves the values that it gave, but
+     * for those of own rows that went with it.
+     */
+    private boolean isKept(Cell cell, Target.Formula formula) {
+        if (cell.isCorrection() || ghost == null) {
+            return true;
+        }
+
+        return cell.kind() == Cell.Kind.ENTERED
+                && (ghost.isDeleted
+                        || target.references.stream()
+                                .anyMatch(
+                                        spot -> derivation.read(spot).getFirst().isCorrection()))
+                && (cell.author().origin() != speaker.plan.self
+                        || (speaker.txn.isAfter(ghost.left) && speaker.stillSends(target.peer, cell))
+                        || formula.owners().stream()
+                                .allMatch(
+                                        spot -> speaker.tables.current(derivation.row(spot.atom())) instanceof Image now
+                                                && now.life().isLive()));
+    }
+}

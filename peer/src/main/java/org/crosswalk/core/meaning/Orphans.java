@@ -1,0 +1,62 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.value.Value;
+
+/** Finds the own edits that have lost their row. */
+final class Orphans {
+    private final Tables tables;
+    private final Plan plan;
+    private final World world;
+    private final Binding binding;
+
+    Orphans(Tables tables) {
+        this.tables = tables;
+        plan = tables.plan;
+        world = tables.world;
+        binding = tables.binding;
+    }
+
+    /** The strays that came too late for their row, or that it has left behind. The others wait for it to return, or have followed it. */
+    List<Mark> under(Rel rel, List<Value> key) {
+        State state = world.state(rel, key);
+        if (rel.isBindings) {
+            return plan.owners.stream().allMatch(owner -> isAbsent(owner, key)) ? Binding.lostFills(state) : List.of();
+        }
+        return state.strays(rel).stream()
+                .filter(mark -> state.lives(rel).stream()
+                        .noneMatch(life -> life.births.has(mark.birth())
+                                && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
+                                        || hasHeir(rel, new Image.Piece(key, life)))))
+                .toList();
+    }
+
+    boolean goesOnElsewhere(Rel rel, Life ghost) {
+        return ghost.births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                .anyMatch(key -> world.state(rel, key).live(rel) instanceof Life next
+                        && next.birth.equals(birth)
+                        && next.since.isAtLeast(ghost.left)));
+    }
+
+    private boolean hasHeir(Rel rel, Image.Piece ghost) {
+        List<List<Value>> keys =
+                new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
+        keys.add(
+                rel.naming == null
+                        ? ghost.key()
+                        : List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left)));
+        return keys.stream()
+                .anyMatch(key -> (tables.row(rel, key) instanceof Image row && Tables.contains(row.parts(), ghost))
+                        || (!key.equals(ghost.key())
+                                && tables.ghosts(rel, key).stream()
+                                        .anyMatch(later -> later.life().isDead
+                                                && later.life().left.isAfter(ghost.life().left)
+                                                && Tables.contains(
+                                                        tables.ghost(rel, later).parts(), ghost))));
+    }
+
+    private boolean isAbsent(Rel rel, List<Value> key) {
+        return tables.row(rel, key) == null;
+    }
+}

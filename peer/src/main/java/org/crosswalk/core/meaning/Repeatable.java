@@ -1,0 +1,70 @@
+package org.crosswalk.core.meaning;
+
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Makes the claims of all drivers that say the same of a parent or a gathered row equal, so that the receiver only counts them. */
+final class Repeatable {
+    private final Derivation derivation;
+    private final Target target;
+    private final Rule rule;
+    private final Image.Witness witness;
+
+    Repeatable(Derivation derivation) {
+        this.derivation = derivation;
+        target = derivation.target();
+        rule = derivation.target().rule;
+        witness = derivation.witness();
+    }
+
+    /** Takes out when the driver was inserted, so that all drivers which say the same give one claim. The receiver dates it. */
+    Claim of(Claim claim) {
+        Tau member = target.gathers
+                ? witness.part().life().birth
+                : derivation.row(rule.driver).life().birth;
+        Tau stamp = member.txn();
+        boolean isGathered = target.gathers && claim.exists();
+        boolean isDated = isGathered;
+        Cell[] cells = claim.cells().clone();
+        for (int c = 0; c < cells.length; c++) {
+            if (cells[c] != null && cells[c].isInsert() && target.isGathered(target.formulas[c])) {
+                cells[c] = cells[c].redated(stamp, stamp.ageless());
+                isDated |= !cells[c].equals(claim.cell(c));
+            }
+            if (cells[c] != null && target.isGathered(target.formulas[c])) {
+                cells[c] = cells[c].lessChoosers();
+            }
+        }
+        Cell support = claim.exists() ? claim.support() : null;
+        if (support != null && isGathered) {
+            Tau age = support.age().equals(stamp) || claim.depth() == 1
+                    ? support.age().ageless()
+                    : support.age();
+            support = new Cell(
+                    Value.NULL,
+                    support.kind(),
+                    support.verb(),
+                    age,
+                    age,
+                    Stamps.of(age),
+                    Stamps.NONE,
+                    support.taint(),
+                    support.route(),
+                    Tau.NONE,
+                    null);
+        }
+        return !isDated
+                ? claim.withCells(cells)
+                : new Claim(
+                        isGathered ? Tau.NONE : claim.birth(),
+                        support,
+                        claim.homes(),
+                        claim.latest(),
+                        claim.depth(),
+                        claim.flags(),
+                        member,
+                        cells);
+    }
+}
