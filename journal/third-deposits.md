@@ -36,5 +36,5 @@ A restored peer may be edited before it meets anybody. With stamps of `max(clock
 | Leap ahead by a random amount | harmless only if the clock is far ahead already, and never certain |
 | **Divide each millisecond**: usual stamps take its first half, and a restored run one microsecond of the second | chosen |
 
-So a restored run never repeats a usual one. Two restores of one backup can meet, if they draw the same of 499 microseconds and commit in the same millisecond. A clock that is over a minute ahead also leaps, which makes that rarer.
-A snapshot that takes the credentials back too is not known to be one, and is not covered.
+So a restored run never repeats a usual one. Two restores of one backup can meet, if they draw the same of 499 microseconds and commit in the same millisecond. A clock that is over a minute ahead also leaps at each start, by up to 270 s.
+It leapt only after a known loss at first, and the simulator soon gave an id twice from a snapshot that nobody had noticed. Such a snapshot can still repeat one if the time of day goes back with it, or the clock is less than a minute ahead.

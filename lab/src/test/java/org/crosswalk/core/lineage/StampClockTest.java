@@ -15,11 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StampClockTest {
     private static final long NOW_MS = 1_900_000_000_000L;
 
-    private static StampClock clock(long aheadMs, long run, boolean isRestored, boolean isRecovering) {
+    private static StampClock clock(long aheadMs, long run, boolean isRestored) {
         Meta meta = new Meta(new Batch(new MemoryStore()));
         meta.clock = Tau.clockAt(NOW_MS + aheadMs);
         meta.run = run;
-        meta.isRecovering = isRecovering;
         return new StampClock(7, meta, isRestored);
     }
 
@@ -32,21 +31,23 @@ class StampClockTest {
     @ParameterizedTest
     @ValueSource(longs = {-5, 0, 30_000, 86_400_000})
     void restoredCopiesRepeatNoStampOfTheLostDiskOrOfEachOther(long aheadMs) {
-        List<Tau> lost = draw(clock(aheadMs, 1, false, false));
-        List<Tau> restored = draw(clock(aheadMs, 3, true, false));
+        List<Tau> lost = draw(clock(aheadMs, 1, false));
+        List<Tau> restored = draw(clock(aheadMs, 3, true));
 
         assertThat(lost).isSorted().doesNotHaveDuplicates().noneMatch(Tau::isRepair);
         assertThat(restored).isSorted().doesNotHaveDuplicates().noneMatch(Tau::isRepair);
         assertThat(restored).doesNotContainAnyElementsOf(lost);
-        assertThat(draw(clock(aheadMs, 5, true, false))).doesNotContainAnyElementsOf(restored);
+        assertThat(draw(clock(aheadMs, 5, true))).doesNotContainAnyElementsOf(restored);
     }
 
     @Test
-    void aRecoveredPeerWhoseClockOnlyCountsPassesWhatNobodyHasHeardOf() {
-        Tau lastLost = draw(clock(86_400_000, 1, false, false)).getLast();
+    void whereTheClockOnlyCountsNorDoesACopyThatIsNotKnownToBeOne() {
+        assertThat(draw(clock(86_400_000, 123_456_789, false)))
+                .doesNotContainAnyElementsOf(draw(clock(86_400_000, 7_654_321, false)));
+    }
 
-        assertThat(clock(86_400_000, 3, false, true).forRepair(NOW_MS))
-                .isGreaterThan(lastLost)
-                .matches(Tau::isRepair);
+    @Test
+    void aRepairsStampIsKnownForOne() {
+        assertThat(clock(0, 3, false).forRepair(NOW_MS)).matches(Tau::isRepair);
     }
 }

@@ -21,14 +21,13 @@ public final class StampClock {
     private final int self;
     private final Meta meta;
     private final boolean isRestored;
-    private boolean followsLostDisk;
+    private boolean hasDrawn;
 
     /** After the run has begun. */
     public StampClock(int self, Meta meta, boolean isRestored) {
         this.self = self;
         this.meta = meta;
         this.isRestored = isRestored;
-        followsLostDisk = isRestored || meta.isRecovering;
     }
 
     public Tau forTransaction(long wallMs) {
@@ -43,12 +42,12 @@ public final class StampClock {
         return take(nextWith(earliest(wallMs), REPAIR_MICRO));
     }
 
-    /** A clock that is far ahead only counts, and so has the lost disk's. It leaps by 1 to 270 seconds, which harms no order. */
+    /** A clock that is far ahead only counts, as it would on any copy of this disk. So each run first leaps by 1 to 270 seconds. */
     private long earliest(long wallMs) {
-        if (followsLostDisk && meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS)) {
+        if (!hasDrawn && meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS)) {
             meta.clock += 1_000_000 + meta.run;
         }
-        followsLostDisk = false;
+        hasDrawn = true;
         return Math.max(meta.clock + 1, Tau.clockAt(wallMs));
     }
 
