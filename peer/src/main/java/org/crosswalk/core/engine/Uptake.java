@@ -1,8 +1,13 @@
 package org.crosswalk.core.engine;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
@@ -20,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes up the editions that are new to this disk, as it is opened. They are late input like any other: the speakers that they concern are
- * stepped again, and what differs is sent as one wave of this peer's. All of it is written in one batch, so a crash only repeats it.
+ * stepped again, and what differs is sent in waves of this peer's. All of it is written in one batch, so a crash only repeats it.
  */
 final class Uptake {
     private static final int ROWS_OF_A_PAGE = 256;
@@ -87,6 +92,35 @@ final class Uptake {
         core.isFollowingEdition = true;
         concern.withdrawn()
                 .forEach((peer, mappings) -> core.delivery.withdrawals.note(core.delivery.link(peer), mappings));
+        Map<Set<Integer>, List<Key>> speakers = speakersByAwaitedOrigins();
+        runWave(retired, Objects.requireNonNullElse(speakers.remove(Set.of()), List.of()));
+        speakers.values().forEach(some -> runWave(List.of(), some));
+        core.delivery.saveLinks();
+    }
+
+    /**
+     * A wave shows nowhere before the transactions whose values it carries. So the rows that a transaction has touched which is still
+     * hidden here go apart. Else one that an absent peer has left half sent would keep back all that a new mapping brings.
+     */
+    private Map<Set<Integer>, List<Key>> speakersByAwaitedOrigins() {
+        Map<Set<Integer>, List<Key>> speakers = new LinkedHashMap<>();
+        for (Rel rel : concern.speakers()) {
+            forEachRow(
+                    rel,
+                    row -> speakers.computeIfAbsent(awaitedOrigins(row), _ -> new ArrayList<>())
+                            .add(row.id));
+        }
+        return speakers;
+    }
+
+    private Set<Integer> awaitedOrigins(Row row) {
+        return row.events.stream()
+                .filter(event -> core.visibility.isPending(event.born))
+                .map(event -> event.txn.origin())
+                .collect(Collectors.toSet());
+    }
+
+    private void runWave(List<Link> retired, List<Key> speakers) {
         Tau wave = core.clock.forTransaction(core.delivery.wallMs());
         Debt root = core.delivery.outboxes.newRoot(wave);
         List<Change> adopted = new ArrayList<>();
@@ -100,16 +134,17 @@ final class Uptake {
         }
         // Also if it is empty, since only what is logged is sealed.
         core.log(wave, adopted, null);
-        List<Key> speakers = new ArrayList<>();
-        concern.speakers().forEach(rel -> forEachRow(rel, row -> speakers.add(row.id)));
-        // Whoever has met a table that it did not know has done so after the edition that it had.
-        Tau from = core.replay.hasGuessed() ? Tau.min(concern.from(), before.network.since()) : concern.from();
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
-        Firing firing = core.replay.step(speakers, Tau.max(BEFORE_ALL, Tau.min(from, latest.stamp())), arrival);
+        Firing firing = core.replay.step(speakers, from(), arrival);
         core.gate.file(arrival, true);
         core.jobs.fire(firing, root, 0, wave, 0);
         core.delivery.outboxes.announce(root);
-        core.delivery.saveLinks();
+    }
+
+    /** Whoever has met a table that it did not know has done so after the edition that it had. */
+    private Tau from() {
+        Tau ofGuesses = core.replay.hasGuessed() ? before.network.since() : latest.stamp();
+        return Tau.max(BEFORE_ALL, Tau.min(concern.from(), ofGuesses));
     }
 
     /** Nobody will send a retired neighbour's events again, so they go into this peer's log. An old copy must not add its own. */

@@ -30,6 +30,7 @@ public final class Concern {
                 || anyKind((old, now) -> !old.reading(old.width).equals(now.reading(old.width)));
         if (rereads
                 || before.atlas.lastRound != after.atlas.lastRound
+                || before.atlas.recurses() != after.atlas.recurses()
                 || anyKind((old, now) -> !old.speaking().equals(now.speaking()))) {
             tables.set(0, after.rels.size());
             from = Tau.NONE;
@@ -128,7 +129,8 @@ public final class Concern {
                 rule.mapping.name(),
                 rule.mapping.variables(),
                 rule.driver,
-                atlas.isCyclic(rule)));
+                atlas.isCyclic(rule),
+                atlas.recursion.inventions.mayNotEnd(rule)));
         rule.targets.forEach(target -> facts.add(facts(target, atlas)));
         return facts;
     }
@@ -151,6 +153,7 @@ public final class Concern {
                         .toList(),
                 atlas.recursion.deduces(target.id),
                 atlas.recursion.paces(target.id),
+                atlas.recursion.isAround(target.table),
                 atlas.supports(target.table, rule.tables[target.anchor]),
                 atlas.naming(target.table),
                 Arrays.stream(target.spots)

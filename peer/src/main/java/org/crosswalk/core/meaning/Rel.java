@@ -359,6 +359,7 @@ public final class Rel {
                 Arrays.toString(naming),
                 isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
                 canMove,
+                hasRows && atlas.recursion.isAround(id),
                 table.columns().subList(0, columns),
                 table.uniques(),
                 table.foreignKeys(),

@@ -210,11 +210,13 @@ public final class Atlas {
         return homes.leads(from, to);
     }
 
-    /** Whether a head passes on other homes than under an earlier edition. New tables do not count. */
+    /** Whether a head's rows lead to other tables than under an earlier edition, of those that its matches can come from. */
     public boolean leadsElsewhere(Target target, Atlas earlier) {
         return IntStream.range(0, earlier.numbers.tableCount())
-                .anyMatch(home -> leads(target.table, home) != earlier.leads(target.table, home)
-                        && Arrays.stream(target.rule.tables).anyMatch(read -> home == read || fed[home].get(read)));
+                .filter(table -> leads(target.table, table) != earlier.leads(target.table, table)
+                        || supports(target.table, table) != earlier.supports(target.table, table))
+                .anyMatch(table ->
+                        Arrays.stream(target.rule.tables).anyMatch(read -> table == read || fed[table].get(read)));
     }
 
     public Taint suspects() {
