@@ -2,7 +2,6 @@ package org.crosswalk.lab;
 
 import org.crosswalk.lab.chase.ChaseCommand;
 import org.crosswalk.lab.costs.FlatCommand;
-import org.crosswalk.lab.editions.ChangeCases;
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
@@ -35,7 +34,6 @@ import picocli.CommandLine.ScopeType;
             FlatCommand.class,
             SerialCommand.class,
             ChaseCommand.class,
-            ChangeCases.class,
             StallsCommand.class,
             RivalsCommand.class,
         })

@@ -138,7 +138,8 @@ public record Applied(Path folder) {
         PrivateFiles.syncAll(folder, sources.files().keySet());
         AppliedFile.Contents now = record();
         boolean isSame = now.editions().last().equals(sources);
-        if (digest().isEmpty() || !(keepsPast || isSame)) {
+        // A bundle's network has run, even if its own peer has not.
+        if (digest().isEmpty() || !(keepsPast || isSame || (hasEditions() && isBundle()))) {
             write(AppliedFile.Contents.first(sources));
         } else {
             write(new AppliedFile.Contents(
@@ -154,13 +155,17 @@ public record Applied(Path folder) {
         Network before = known.last().read();
         if (sources.read().meansTheSameAs(before)) {
             return known.reworded(sources);
-        } else if (new Issuer(folder, before).isBundle()) {
+        } else if (isBundle()) {
             throw new IllegalArgumentException(
                     ("nothing was changed, since %s is a bundle, and these edits have not been applied in the folder that made it."
                                     + " Apply them there, and then copy mappings/ and peers/ here, with the hidden file peers/.applied")
                             .formatted(folder));
         }
         return known.then(sources, Clocks.latest(folder, before), keepsRows);
+    }
+
+    private boolean isBundle() throws IOException {
+        return new Issuer(folder, sources().read()).isBundle();
     }
 
     /** The second core takes a definition as it is, and needs none of those before it. */

@@ -14,15 +14,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.process.Applied;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes of definition on running peer processes. North feeds south. */
 @Timeout(300)
+@Tag("both")
 class ChangesTest {
     private TestNetwork network;
     private Path net;
@@ -177,6 +180,21 @@ class ChangesTest {
         Files.delete(net.resolve("mappings/north_students_south.map"));
         assertThat(apply("--drop-rows")).contains("Removes mappings: north_students_south");
         assertThat(site.students("south")).isZero();
+    }
+
+    @Test
+    void aRetiredPeersRowsAreKeptByTheCoreThatCan() throws Exception {
+        PrivateFiles.deleteAll(net.resolve("peers/north"));
+        PrivateFiles.deleteAll(net.resolve("mappings"));
+        if (Applied.hasEditions()) {
+            assertThat(apply("--keep-rows")).contains("stays as it is: peer north is retired");
+        } else {
+            assertThat(run(1, "apply", net, "--keep-rows")).contains("cannot keep rows");
+        }
+        site.kill("south");
+        run(Applied.hasEditions() ? 0 : 1, "up", net, "--data", site.data());
+        run(0, "sql", net, "south", "DELETE FROM student WHERE id = 1");
+        assertThat(site.students("south")).isEqualTo(2);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.crosswalk.lab.editions;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -15,6 +16,7 @@ import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
 import org.crosswalk.network.Network;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Changes grading week's network around its first campus, and counts who does what. */
 public final class ChangeCosts {
@@ -47,8 +49,8 @@ public final class ChangeCosts {
                 text -> text.replace("taken_on DATE NOT NULL,", "taken_on DATE NOT NULL, room TEXT,"));
         apply("add a column", false, null);
         Matcher found = Pattern.compile("(?s)mapping " + CAMPUS + "_grades_to_c.*?\\)\\.\\n")
-                .matcher(files.get(MAPPINGS));
-        String grades = found.find() ? found.group() : null;
+                .matcher(Objects.requireNonNull(files.get(MAPPINGS)));
+        String grades = found.results().findFirst().orElseThrow().group();
         edit(MAPPINGS, text -> text.replace(grades, ""));
         apply("remove a mapping with --drop-rows", false, null);
         edit(MAPPINGS, text -> text + grades.replace("_grades_", "_marks_"));
@@ -67,15 +69,15 @@ public final class ChangeCosts {
     }
 
     private void edit(String file, UnaryOperator<String> change) {
-        String changed = change.apply(files.get(file));
+        String changed = change.apply(Objects.requireNonNull(files.get(file)));
         if (changed.equals(files.put(file, changed))) {
             throw new AssertionError(file + " is as it was");
         }
     }
 
-    private void apply(String what, boolean keepsRows, Set<String> told) {
+    private void apply(String what, boolean keepsRows, @Nullable Set<String> told) {
         bench.skip(1_000);
-        Tau stamp = Tau.stamp(Tau.clockAt(1_893_456_000_000L + bench.nowMs()), Tau.EDITIONS);
+        Tau stamp = Tau.stamp(Tau.clockAt(Editions.EPOCH_MS + bench.nowMs()), Tau.EDITIONS);
         Network before = network;
         network = NetworkReader.read(files).after(before, stamp, keepsRows);
         bench.redefine(network, told == null ? network.peers().keySet() : told);

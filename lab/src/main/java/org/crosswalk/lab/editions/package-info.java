@@ -1,5 +1,5 @@
 /** Changes the definitions of running networks, and judges the results and their costs. */
-@NullUnmarked
+@NullMarked
 package org.crosswalk.lab.editions;
 
-import org.jspecify.annotations.NullUnmarked;
+import org.jspecify.annotations.NullMarked;

@@ -43,7 +43,7 @@ final class Term implements Observer {
         random = new Random(new SplittableRandom(seed).nextLong());
         Map<String, String> files = RandomNetwork.drawn(random, settings.isNarrow);
         editions = settings.changes == 0 ? null : new Editions(files, random);
-        Network first = editions == null ? NetworkReader.read(files) : editions.network;
+        Network first = editions == null ? NetworkReader.read(files) : editions.network();
         cluster = new Cluster(first, seed, Timing.drawn(random), this);
         scene = new Scene(first, cluster);
     }
@@ -98,7 +98,7 @@ final class Term implements Observer {
             if (outcome instanceof Outcome.Committed done) {
                 own.add(done.transaction());
                 special.ifPresent(edit -> scene.count(edit instanceof Edit.Undo ? "undos" : "fills and new codes", 1));
-                if (editions != null && !host.network().equals(editions.network)) {
+                if (editions != null && !host.network().equals(editions.network())) {
                     scene.count("commits under an old definition", 1);
                 }
             }
@@ -106,8 +106,8 @@ final class Term implements Observer {
     }
 
     private void judge() {
-        Log log = Log.of(editions == null ? scene.network() : editions.network, cluster);
-        Surprises surprises = new Surprises(seed, scene, editions == null ? Map.of() : editions.kindAt);
+        Log log = Log.of(editions == null ? scene.network() : editions.network(), cluster);
+        Surprises surprises = new Surprises(seed, scene, editions == null ? Map.of() : editions.kinds());
         Expectation expected = Expectation.of(log, surprises);
         expected.require(scene);
         if (settings.asIfAlways) {

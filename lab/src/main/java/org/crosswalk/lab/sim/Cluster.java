@@ -50,7 +50,7 @@ public final class Cluster {
         this.timing = timing;
         this.observer = observer;
         definitions = new Definitions(network, hosts.values());
-        add(network);
+        connect(network);
     }
 
     /** Starts the peers that an edition adds, and stops those that it retires for good. The others are not told. */
@@ -58,14 +58,15 @@ public final class Cluster {
         List<String> added = network.peers().keySet().stream()
                 .filter(name -> !hosts.containsKey(name))
                 .toList();
-        add(network);
+        connect(network);
         added.forEach(name -> host(name).start());
         hosts.values().stream()
                 .filter(host -> !network.peers().containsKey(host.name()))
                 .forEach(Host::retire);
     }
 
-    private void add(Network network) {
+    /** Makes the hosts and links that a definition has and the cluster lacks. */
+    public void connect(Network network) {
         for (String name : network.peers().keySet()) {
             hosts.computeIfAbsent(
                     name, _ -> new Host(definitions, network, name, networkKey, schedule, timing, observer));

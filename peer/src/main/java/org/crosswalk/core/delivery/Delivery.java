@@ -316,7 +316,9 @@ public final class Delivery {
             Link link = links.get(i);
             long backlog =
                     link.isGreeted ? link.lastSeq - link.window.sent() + link.window.untakenCount() : link.entryCount;
-            all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size()));
+            if (!link.isClosed) {
+                all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size()));
+            }
         }
         return all;
     }

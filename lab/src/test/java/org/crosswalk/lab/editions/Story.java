@@ -1,0 +1,198 @@
+package org.crosswalk.lab.editions;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Edition;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.crosswalk.value.Values;
+
+/** Four campuses and a laptop with one schema, whose wires are tapped. West refuses the grade BAD. Each step runs until all is quiet. */
+final class Story implements Observer {
+    private final Map<String, String> files = new HashMap<>();
+    private final Map<String, StringBuilder> heard = new HashMap<>();
+    private final Set<String> retired = new HashSet<>();
+    private final Cluster cluster;
+    private Network network;
+    private long stampsAheadMs;
+
+    Story(String... mappings) {
+        for (String peer : List.of("north", "south", "west", "east", "laptop")) {
+            files.put("peers/" + peer + "/schema.sql", """
+                CREATE TABLE exam (id TEXT PRIMARY KEY, grade TEXT%s, name TEXT);
+                CREATE TABLE visit (id TEXT PRIMARY KEY);
+                CREATE TABLE note (id TEXT PRIMARY KEY REFERENCES exam);
+                """.formatted(
+                            peer.equals("west") ? " CHECK (grade <> 'BAD')" : ""));
+            String link = peer.equals("laptop") ? "" : "link = \"" + peer + ":8001\"\n";
+            files.put("peers/" + peer + "/peer.toml", "api = \"" + peer + ":7001\"\n" + link);
+        }
+        files.put("mappings/all.map", String.join("\n", mappings));
+        network = NetworkReader.read(files);
+        cluster = new Cluster(network, 1, Timing.drawn(new Random(1)), this);
+        cluster.startAll();
+        settle();
+    }
+
+    static String copy(String from, String to) {
+        return "mapping %1$s_%2$s: %1$s.exam(id: e, grade: g, name: n) -> %2$s.exam(id: e, grade: g, name: n)."
+                .formatted(from, to);
+    }
+
+    static String copy(String from, String to, String condition) {
+        return copy(from, to).replace(" ->", ", " + condition + " ->");
+    }
+
+    @Override
+    public void sent(String from, String to, byte[] frame) {
+        heard.computeIfAbsent(to, _ -> new StringBuilder()).append(new String(frame, ISO_8859_1));
+    }
+
+    /** For the next edition. */
+    Story trust(String peer, String line) {
+        files.merge("peers/" + peer + "/peer.toml", "[trust]\n" + line, String::concat);
+        return this;
+    }
+
+    /** For the next edition. */
+    Story retire(String peer) {
+        host(peer).kill();
+        retired.add(peer);
+        return this;
+    }
+
+    /** For the next edition. */
+    Story putBack() {
+        retired.clear();
+        return this;
+    }
+
+    /** As if {@code apply} had heard of a clock that is so far ahead. */
+    Story stampAhead(long ms) {
+        stampsAheadMs = ms;
+        return this;
+    }
+
+    /** Makes an edition with these mappings, as {@code --drop-rows} does. */
+    Story apply(String... mappings) {
+        return apply(false, mappings);
+    }
+
+    Story applyKeepingRows(String... mappings) {
+        return apply(true, mappings);
+    }
+
+    private Story apply(boolean keepsRows, String... mappings) {
+        files.put("mappings/all.map", String.join("\n", mappings));
+        Tau stamp = Edition.stampAfter(Tau.clockAt(Editions.EPOCH_MS + cluster.nowMs() + stampsAheadMs));
+        Map<String, String> staying =
+                Maps.filterKeys(files, file -> retired.stream().noneMatch(peer -> file.startsWith("peers/" + peer)));
+        network = NetworkReader.read(staying).after(network, stamp, keepsRows);
+        cluster.connect(network);
+        for (String name : network.peers().keySet()) {
+            host(name).redefine(network);
+            host(name).start();
+        }
+        return settle();
+    }
+
+    Story offline(String peer) {
+        host(peer).setOffline(true);
+        return settle();
+    }
+
+    Story online(String peer) {
+        host(peer).setOffline(false);
+        return settle();
+    }
+
+    Story loseDisk(String peer) {
+        host(peer).wipe();
+        host(peer).start();
+        cluster.runFor(30_000);
+        return settle();
+    }
+
+    Story put(String peer, String table, String... values) {
+        return commit(peer, upsert(peer, table, values)).settle();
+    }
+
+    Story grade(String peer, String id, String grade) {
+        Edit update =
+                new Edit.Update(table(peer, "exam"), List.of(new Value.Text(id)), Map.of(1, new Value.Text(grade)));
+        return commit(peer, update).settle();
+    }
+
+    Story delete(String peer, String table, String id) {
+        return commit(peer, new Edit.Delete(table(peer, table), List.of(new Value.Text(id))))
+                .settle();
+    }
+
+    Edit upsert(String peer, String table, String... values) {
+        Map<Integer, Value> row = new HashMap<>();
+        for (String value : values) {
+            row.put(row.size(), new Value.Text(value));
+        }
+        return new Edit.Upsert(table(peer, table), row);
+    }
+
+    /** It runs only until the answer. */
+    Story commit(String peer, Edit... edits) {
+        assertThat(cluster.commit(peer, null, List.of(edits))).isInstanceOf(Outcome.Committed.class);
+        return this;
+    }
+
+    Story settle() {
+        cluster.runUntilQuiet();
+        return this;
+    }
+
+    Cluster cluster() {
+        return cluster;
+    }
+
+    Host host(String peer) {
+        return cluster.host(peer);
+    }
+
+    Status status(String peer) {
+        return host(peer).engine().status();
+    }
+
+    /** Every frame that has been sent to it. */
+    String heardBy(String peer) {
+        return heard.getOrDefault(peer, new StringBuilder()).toString();
+    }
+
+    /** The ids and grades of its exams, such as {@code e1 A, e2 B}. */
+    String exams(String peer) {
+        return host(peer).tables().rows("exam").values().stream()
+                .map(row -> (Values.text(row.get(0)) + " " + Values.text(row.get(1))).replace("'", ""))
+                .sorted()
+                .collect(Collectors.joining(", "));
+    }
+
+    private Table table(String peer, String name) {
+        return requireNonNull(network.peer(peer).tables().get(name));
+    }
+}
