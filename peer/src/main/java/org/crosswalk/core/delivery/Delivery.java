@@ -65,7 +65,8 @@ public final class Delivery {
         deposits = new Deposits(plan.self, batch, meta, links, peerKey, this::nowMs, this::wallMs);
         String self = plan.peers.get(plan.self);
         boolean isLaptop = links.size() == 1 && isLaptopOf(plan, self, links.getFirst().name);
-        outboxes = new Outboxes(plan.self, batch, meta, links, pages, deposits, isLaptop, this::nowMs);
+        outboxes = new Outboxes(
+                plan.self, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
         withdrawals = new Withdrawals(batch, links, outboxes.trees);

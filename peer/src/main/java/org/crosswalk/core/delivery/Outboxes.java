@@ -30,6 +30,9 @@ public final class Outboxes {
 
     private final int self;
     private final boolean isLaptop;
+    /** So one large wave cannot keep all other commits waiting. */
+    private final int mostOfOneWave;
+
     private final Batch batch;
     private final Meta meta;
     private final List<Link> links;
@@ -54,9 +57,11 @@ public final class Outboxes {
             Pages pages,
             Deposits deposits,
             boolean isLaptop,
+            int mostOfOneWave,
             LongSupplier clockMs) {
         this.self = self;
         this.isLaptop = isLaptop;
+        this.mostOfOneWave = mostOfOneWave;
         this.batch = batch;
         this.meta = meta;
         this.links = links;
@@ -262,9 +267,10 @@ public final class Outboxes {
             sealer.opened(debt.wave);
         }
         debt.open += more;
+        int before = debt.openWeight;
         debt.openWeight += more * weight;
         if (debt.isRootOf(self)) {
-            ownWeight += more * weight;
+            ownWeight += Math.min(debt.openWeight, mostOfOneWave) - Math.min(before, mostOfOneWave);
         }
         if (debt.open == 0) {
             answers.review(debt);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Atoms;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Mapping.Term;
@@ -58,7 +59,7 @@ final class Join {
     Join(Rule rule, int start, Plan plan) {
         this.rule = rule;
         this.start = start;
-        known = Head.slots(rule.body.get(start));
+        known = Atoms.slots(rule.body.get(start));
         rule.mapping.conditions().forEach(this::findEquations);
         isKeySelected = rule.body.stream().map(this::selectedOfKey).toArray(boolean[][]::new);
         List<Integer> open =
@@ -70,7 +71,7 @@ final class Join {
             Rel rel = plan.rel(rule.body.get(next).table().name());
             steps.add(isSwitch(next) && steps.isEmpty() ? switchStep(next, rel) : step(next, rel));
             steps.getLast().access.isWatched = true;
-            known.addAll(Head.slots(rule.body.get(next)));
+            known.addAll(Atoms.slots(rule.body.get(next)));
         }
     }
 
@@ -78,7 +79,7 @@ final class Join {
         List<Integer> key = atom.table().key();
         boolean[] isSelected = new boolean[key.size()];
         for (int i = 0; i < isSelected.length; i++) {
-            isSelected[i] = Atlas.isSelected(rule, Head.term(atom, key.get(i)));
+            isSelected[i] = Atlas.isSelected(rule, Atoms.term(atom, key.get(i)));
         }
         return isSelected;
     }
@@ -113,27 +114,27 @@ final class Join {
     private boolean isSwitch(int position) {
         Atom atom = rule.body.get(position);
         List<Expression> key = atom.table().key().stream()
-                .map(column -> Head.term(atom, column))
+                .map(column -> Atoms.term(atom, column))
                 .toList();
         return key.size() == 2
                 && !rule.isImplied[position]
                 && key.contains(new Literal(new Value.Text(rule.mapping.target())))
                 && key.stream()
                         .anyMatch(term -> term instanceof Variable(int slot)
-                                && Head.slots(rule.body.get(start)).contains(slot));
+                                && Atoms.slots(rule.body.get(start)).contains(slot));
     }
 
     private Step switchStep(int position, Rel rel) {
         Atom atom = rule.body.get(position);
-        int constant = Head.term(atom, rel.key[0]) instanceof Literal ? 0 : 1;
-        Expression subject = Head.term(atom, rel.key[1 - constant]);
+        int constant = Atoms.term(atom, rel.key[0]) instanceof Literal ? 0 : 1;
+        Expression subject = Atoms.term(atom, rel.key[1 - constant]);
         int driverColumn = rule.body.get(start).terms().stream()
                 .filter(term -> term.value().equals(subject))
                 .findFirst()
                 .orElseThrow()
                 .column();
         guard = new Switch(rel.access(List.of(rel.key[1 - constant])), driverColumn, rel.key[constant]);
-        guardConstant = ((Literal) requireNonNull(Head.term(atom, rel.key[constant]))).value();
+        guardConstant = ((Literal) requireNonNull(Atoms.term(atom, rel.key[constant]))).value();
         return new Step(position, guard.access, List.of(subject));
     }
 

@@ -40,12 +40,11 @@ public final class Row {
     public int segments;
     /** It has events in hand that its stored checkpoint covers. */
     public boolean isUnpacked;
-    /** For admission: what readers see of it if that is known, and its notes in the current trial. */
+    /** For admission: what readers see of it if that is known. */
     public @Nullable State shownState;
 
     public Value @Nullable [] shown;
     public boolean isShownKnown;
-    public @Nullable Object touch;
 
     boolean isStored;
     boolean isDirty;
