@@ -59,3 +59,4 @@ No rule for pacing reaches that.
 ## Where it stands
 
 Of 400 fresh seeds from 200000, with 100 edits each, four ran away. Of the 382 that passed every judge, the median sent 59 kB and the 99th percentile 1,200 kB, and together they sent 3.5 times as much as their serial runs. The goal was none in 10,000.
+Of the prototype's eight known seeds, 30011, 7165, 7148 and 61127 ran away in the last run. Any change of timing gives a seed another run, so the other four are not thereby mended.

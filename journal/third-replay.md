@@ -55,14 +55,16 @@ No peer knows such a tau, because a laptop may be away for a term, and learning 
 | the same with a gathered course | 1.4, 1.7 |
 | a standing hold, and lifting it | 1.7, 1.3 |
 
-What grows is the depth of the tallies' trees, and the misses of the cache. An update of a column that no child reads used to pass the keys of all 10,000 children. The list of readers is sorted by table, so the scan now skips them.
+The other cases that are flat were run at 10,000, and gave 1.0 to 1.6. What grows is the depth of the tallies' trees, and the misses of the cache. An update of a column that no child reads used to pass the keys of all 10,000 children. The list of readers is sorted by table, so the scan now skips them.
+
+A join takes a guard first, then an atom with a whole key, and then one with a whole UNIQUE rule. Without that last rank, a UNIQUE column that was named last lost to a shared year, and every match read all rows of the year.
 
 Three cases are not flat. Their tests are expected to fail.
 
 | case | cause | what a cure needs |
 |---|---|---|
 | Input that is older than a row's history: 26 µs for each later update | The row is folded, and its speaker stepped, up to the present | Stopping where the new state meets the old. Mostly it never does, since the late value stays in the state as a loser |
-| A parent comes or goes after all its children have gone | Each ghost reads its parent as it is now, for corrections that were undone, and the binding of its id | Ghosts without corrections must read only the past, and an entry of a reader must say until when it holds |
+| A parent comes and goes after all its children have gone: about 0.1 ms for each of those, in slices | Each ghost reads its parent as it is now, for corrections that were undone, and the binding of its id | Ghosts without corrections must read only the past, and an entry of a reader must say until when it holds |
 | Each exam of a gathered course is updated by a transaction of its own | Each is a claim of its own, and a row's state has all its claims | A rule of the meaning by which equal updates are one claim |
 
 **A wrong guess.** The random deletes of a course's exams seemed to cost five times as much at the end. That was the last delete alone, which ends the course, averaged over the last thousand.
