@@ -43,6 +43,12 @@ since which fault of its own was found would depend on when it came.
 | An own update showed without its edit of a held row, or reached nobody | Only remote transactions could follow a hold | It is held with its own insert. A new one is refused |
 | A row vanished that a shown match supported | Hidden matches were one net sum, so the shown end of a held match cancelled another | Each member is counted by itself, and never below zero |
 | A whole row was held for a value that it had once had | An insert still "gave" a value that its author had since updated | Such a value does not count |
+| The loser of a UNIQUE value depended on arrival | It was chosen from the events in hand, and where the archive ends depends on arrival | The row's whole history is read |
+| Shown sheets vanished for a moment when a real id came | The id was bound in the wave that first named the course, and that one still waited | A wave that repeats the row needs that wave |
+
+My first count by members was wrong. It took a transaction for hidden if any of its matches was pending,
+so the mere arrival of a retraction changed a row for readers, without a step. Scenarios and `faults` passed; 2 of 160 seeds of `serial` did not.
+Whatever decides what shows must be a function of what has been uncovered alone.
 
 One rule is new. Under `strict_order`, a row is held with its insert, whichever transaction lets it through. The other way was to hold that
 transaction too, but then a registrar's approval would wait for a bad grade that it has nothing to do with.
@@ -58,3 +64,6 @@ transaction too, but then a registrar's approval would wait for a bad grade that
 
 The events of a counted claim are chosen from all its matches, held ones too. So if a held match was the one that dated the claim or brought it
 back, readers can get another value or a needless hold than the oracle does. Seeds 111 and 200380 of `serial` have shown the second.
+Matches without members cannot be told apart at all, so a shown end may be charged to a shown start when it belongs to a held one (seeds 50128 and 50052).
+
+A new code for a course waits with a held regrade of it, since the row under the new key carries only the new grade.

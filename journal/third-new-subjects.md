@@ -41,6 +41,9 @@ with three away, one of them a hub. Each figure is one run, and no audit found a
 In B and in A with seed 3, about three quarters of what is counted waits only for an earlier transaction of its origin that it was made from,
 such as an exam of a student whose registration waits. The promise asks for that, if the registration is right to wait.
 
+With 300 peers, 100,000 rows and 1,000 edits a second for 10 s, and six campuses away of which one is a hub, it is 1.20%. **Small networks miss the aim of 10%**:
+besides B, `OutageTest.littleIsHeldThatLacksNothing`, which has 3 of 24 peers away, gives 18.8% on the third core.
+
 ## The choice
 
 **The first assumption is gone.** It cannot be made true: to its sender, a student whom west has enrolled on its own looks exactly like a new

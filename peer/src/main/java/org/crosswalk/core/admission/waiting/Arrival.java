@@ -11,9 +11,12 @@ import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Replay;
@@ -173,6 +176,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
         need(write, change.txn);
         needAuthors(write, change.body);
+        needBinding(write, row);
         if (change.kind != Change.COUNT) {
             if (isOfOtherWave) {
                 precedeLater(write, row, change);
@@ -189,6 +193,24 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 if (!cell.author().equals(root)) {
                     need(write, cell.author());
                 }
+            }
+        }
+    }
+
+    /** This peer binds an id when it first hears of its row, and not again for a wave that repeats the row. */
+    private void needBinding(PendingWrite write, Row row) {
+        Plan plan = gate.plan();
+        if (row.rel.naming == null
+                || replay.rows.isEmpty(plan.byBoundValue)
+                || !Unknown.canBeBound(row.key.getFirst())) {
+            return;
+        }
+        for (Event event : replay.rows.get(plan.bindings, Binding.keyOf(row.key.getFirst())).events) {
+            if (event.feed() == 1
+                    && event.stands()
+                    && visibility.pendingWave(event.born) instanceof Tau other
+                    && !other.equals(write.wave())) {
+                write.needs().add(other);
             }
         }
     }
