@@ -40,7 +40,7 @@ With a request every half second for each origin, requests were still as many as
 
 ### The end of an outage
 If the origin had not passed on an addressee's answer in 2 s, the addressee spread it itself. When 16 of 300 peers returned after a minute, that made 2.4 million sections for 23,000 messages, and turns of 7 s.
-Now it waits while the origin's page is changing, for up to 8 s.
+Now it waits while the origin's page is changing, for up to 8 s. When 6 of 100 peers returned, there were 36,000 sections for 13,500 messages. The sizes differ, so that is no clean comparison.
 
 A new connection also had every stuck message answered again in one turn, and nothing bounded the notices in a socket or in the reader's heap. Now they go in slices, with at most a megabyte unread on a link (`Flow`). That costs two numbers in each frame.
 
@@ -62,3 +62,4 @@ Any change of timing gives a seed another run, so that is weak evidence. In the 
 - Every follower stores all of an origin's notices. An origin with one mapping to all peers has all as followers.
 - Retiring a peer, or a neighbour's lost disk, brings all of that link's stuck entries into the heap in one turn.
 - A link's inbox is bounded by its sender's window, and the receiver does not enforce that.
+- A seal whose relay is retired takes the same way round as one whose relay is absent. Only the second has a test.

@@ -60,6 +60,8 @@ One network of 300 processes on 16 shared cores, with 2 million rows and seed 7.
 | the same for 45 s, with all peers stopped for 15 s | 0 | The slowest took 29 s. Quiet 3.5 s after the last edit had shown |
 | 8,000 edits/s for 60 s | 0 | The slowest took 108 s. It drained, with 0 differences in 5.0 million rows. The largest peer had 276 MB |
 
+A later build, with the shorter tick, ran 100 peers on ten cores, with 300,000 rows, seed 11 and 1,000 edits a second for 60 s. With `--offline 5 --kill-hub --audit` it was valid: no finding, no difference, 7.4% held needlessly, and the slowest edit shown 3.0 s after it was due.
+
 ## Wrong guesses
 - I first had frames report what had been *received* as well as what was taken. That cannot tell a slow line from a busy reader, since frames that come during a turn are not yet received. The reader has to say that it is busy.
 - I expected connections to close under overload, and planned a longer time-out for them. With the notices gone, none did.
@@ -69,3 +71,4 @@ One network of 300 processes on 16 shared cores, with 2 million rows and seed 7.
 - **A neighbour that stays busy slows the origins that reach it**, and their later transactions wait at other peers too, listed as `waiting_for_peer`. That is the price of back-pressure.
 - **A real outage during a bulk load costs far more than the load**, as the run without vouching shows. Each stuck change has a notice of some 55 bytes at every follower of its origin, and nothing holds that origin back.
 - A link that has been away for long holds back no origin until it has caught up.
+- **Time-outs add up.** A wave can wait out one neighbour, and then another that has failed meanwhile. That is the likely cause of the 10.2 s in `faults --virtual 1 --seed 728 --peers 6 --seconds 22 --tangled`.
