@@ -24,9 +24,15 @@ All four end with the tables that 6bd11ff6 showed, and with their own placeholde
 `crosswalk-lab upgrade scenarios/[0-9]* scenarios/models` plays each scenario on the second core (format 9) up to a line, converts every disk, and plays on. The scenario's own expectations judge the rest, but for those about steps.
 It takes each line at which a run of transactions begins or ends, up to the scenario's first fault.
 
-COUNTS
+| at da2c8b31 | points |
+|---|---|
+| every row, placeholder and hold stays, and the rest passes | 1,950 |
+| some placeholders get other names, and the rest passes | 265 |
+| a row or a hold changes, and the rest passes | 104 |
+| **the rest fails** | **140** |
+| the second core falls short before that line | 43 |
 
-The changed rows that I sampled were the second core's known bugs, or the rulings of the new meaning. They have not all been read.
+I read about twenty of the changes. Most looked like the second core's known bugs, or the rulings of the new meaning. None has been diagnosed.
 
 A first run had crashes in the reader of pages. The reader was right: some lines stand for many sentences, and the harness converted a converted disk.
 
@@ -34,6 +40,6 @@ A first run had crashes in the reader of pages. The reader was right: some lines
 1. **Placeholders get other names** where a table's ids are shared with a laptop or another peer, or a code was corrected. Most failures are only a later line that expects the old name. But in some an edit under the old name is refused as a missing row (`UpgradePointTest`).
 2. **A converted peer waits for all its neighbours**, laptops too, as after a lost disk. So peers cannot be upgraded one at a time. The plan is to serve an editable picture of the old rows meanwhile, and to take what an absent laptop had given from the old store, as the claims of its earlier life.
 3. A backup, or a store that was recovering, is refused: the end of its log lies with its neighbours, in the old cipher. Those deposits are not carried over either.
-4. A fault of the second core that is in its log stays, such as a resit that was logged as one edit with the old exam's delete.
+4. Some tables stay as wrong as the second core had them, as in `4-a-resit-in-one-transaction-ends-the-old-exam`. I suspect that the fault is in the log itself.
 5. The list of changed rows for the operator; a column's first default after a change of definition; the rename that commits the new store.
 6. The translator keeps a peer's own events in the heap.
