@@ -22,7 +22,7 @@ What was changed from the prototype:
 A state of a disk is a life, the random name of a run, and a count that grows in synced turns. Neighbours and the file beside the credentials remember the last one that they have seen.
 
 - The count had ignored deposits, so a keeper could go back to a snapshot unnoticed, and its origin's next loss was final. The simulator found that.
-- A neighbour stored what it had seen only now and then. After its own crash it no longer knew better than a snapshot, and the rows that it had dropped from its outbox were missing for good. It now stores that with each answer.
+- A neighbour stored what it had seen only now and then. After its own crash it no longer knew better than a snapshot, and the rows that it had dropped from its outbox were missing for good. It now stores that with each answer, which costs 0.17 of 9.31 puts for a row (`count --peers 24 --rows 50000 --seconds 2`).
   Looking for gaps in the outbox would cost no write, but would not cover deposits.
 - A peer whose time of day had gone back began a life below its last, and waited for ever. It now starts over beyond what a neighbour has seen.
 

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Rewrites;
@@ -20,6 +21,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Slice;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recovery files each event under the transaction of its tau, which is wrong for what an open wave has rewritten. So at its end it takes
@@ -38,13 +40,17 @@ final class OpenWaves {
     }
 
     private final Layers layers;
-    /** What each has brought at its own taus; and at those of others, in the order of arrival. */
-    private final SequencedMap<Tau, Wave> own = new TreeMap<>(), rewritten = new LinkedHashMap<>();
+    private final Delivery delivery;
+    /** What each has brought at its own taus. */
+    private final SequencedMap<Tau, Wave> own = new TreeMap<>();
+    /** What each has brought at the taus of others, in the order of arrival. */
+    private final SequencedMap<Tau, Wave> rewritten = new LinkedHashMap<>();
     /** By peer. It sums to nothing, unless a speaker breaks an invariant. */
     private final Map<Integer, Map<Change, Integer>> unsent = new TreeMap<>();
 
     OpenWaves(Layers layers) {
         this.layers = layers;
+        delivery = layers.delivery();
     }
 
     /** Until a neighbour has supplied all, it keeps the rewrites itself. */
@@ -69,17 +75,12 @@ final class OpenWaves {
 
     private static Wave add(Map<Tau, Wave> waves, Tau stamp, int via, Change change) {
         Wave wave = waves.computeIfAbsent(stamp, _ -> new Wave());
-        wave.counts.merge(
-                new Input(change.feed, via, change),
-                change.count,
-                (some, more) -> some + more == 0 ? null : some + more);
+        wave.counts.merge(new Input(change.feed, via, change), change.count, OpenWaves::sum);
         return wave;
     }
 
     private boolean isOpen(Tau wave) {
-        return layers.gate().isOpen(wave)
-                || !layers.delivery().pages.isSealed(wave)
-                || layers.delivery().pages.isStuck(wave);
+        return layers.gate().isOpen(wave) || !delivery.pages.isSealed(wave) || delivery.pages.isStuck(wave);
     }
 
     /** The open waves that may have made these changes differ from what was said before, at the time of a settled transaction. */
@@ -104,22 +105,22 @@ final class OpenWaves {
     void runAgain() {
         runAgain(own);
         runAgain(rewritten);
-        unsent.forEach((peer, counts) -> {
-            if (!counts.isEmpty()) {
-                layers.delivery()
-                        .outboxes
-                        .send(
-                                layers.delivery().link(peer),
-                                layers.delivery().outboxes.root(layers.meta().repair),
-                                Message.REPAIR,
-                                layers.meta().repair,
-                                Set.of(),
-                                counts.entrySet().stream()
-                                        .map(each -> each.getKey().counted(each.getValue()))
-                                        .toList());
-            }
-        });
+        unsent.values().removeIf(Map::isEmpty);
+        unsent.forEach(this::sendRest);
         unsent.clear();
+    }
+
+    private void sendRest(int peer, Map<Change, Integer> counts) {
+        Tau repair = layers.meta().repair;
+        List<Change> changes = new ArrayList<>();
+        counts.forEach((change, count) -> changes.add(change.counted(count)));
+        delivery.outboxes.send(
+                delivery.link(peer), delivery.outboxes.root(repair), Message.REPAIR, repair, Set.of(), changes);
+    }
+
+    /** A sum of nothing takes its entry out of a map. */
+    private static @Nullable Integer sum(int some, int more) {
+        return some + more == 0 ? null : some + more;
     }
 
     private void runAgain(SequencedMap<Tau, Wave> waves) {
@@ -166,15 +167,12 @@ final class OpenWaves {
     private Slice speak(Firing firing, Tau wave) {
         Slice slice = firing.run(Integer.MAX_VALUE, Bounds.NONE);
         slice.changes().forEach((peer, output) -> {
-            layers.delivery()
-                    .rewrites
-                    .keepAmong(
-                            layers.delivery().link(peer),
-                            layers.replay()::nextSerial,
-                            new Message(0, wave, Tau.NONE, slice.rests(peer), output));
+            delivery.rewrites.keepAmong(
+                    delivery.link(peer),
+                    layers.replay()::nextSerial,
+                    new Message(0, wave, Tau.NONE, slice.rests(peer), output));
             Map<Change, Integer> counts = unsent.computeIfAbsent(peer, _ -> new LinkedHashMap<>());
-            output.forEach(change ->
-                    counts.merge(change, change.count, (some, more) -> some + more == 0 ? null : some + more));
+            output.forEach(change -> counts.merge(change, change.count, OpenWaves::sum));
         });
         return slice;
     }
