@@ -40,7 +40,8 @@ Each text of a mapping is a *version* with the time that it runs for (`Versions`
 All else about the network holds for all time: cycles, homes, ranks and distrust. Only accepted deletes have a date, since listing a laptop must not erase what it had merely hidden.
 `Concern` compares the program that a disk was last opened with to the present one, so a start compiles two at most. It still parses every edition.
 
-The cost is that a new cycle or a change of trust steps a peer's speakers through their whole history, where the prototype stepped them once, at the edition. That was not timed.
+The cost is that a new cycle or a change of trust steps a peer's speakers through their whole history, where the prototype stepped them once, at the edition. In one run of `count --changes --peers 24 --rows 50000 --seconds 2`, on a busy machine and for all peers together, a new laptop took 0.8 s and concerned one peer, dropping a mapping
+of 2,971 rows took 3.0 s, and a new rank 1.9 s. The prototype's way was not run beside it.
 
 **Queues.** Stepping again retracts each event that is no longer selected. A link whose queue has one sends nothing until those retractions are queued too, and then the pairs cancel
 (`Withdrawals`). What the new text says instead moves into the old message, so a queued transaction stays whole. A link without such a queue is not stopped.
@@ -52,8 +53,9 @@ The cost is that a new cycle or a change of trust steps a peer's speakers throug
 | seeds 2000 to 2029, first run | 29. One looked up a retired peer's table, which is mended |
 | seeds 2100 to 2129 | 28. One named an unknown laptop `peer_4`. The other changed a filter after a peer had been kept. The judge lets that peer hear of such a change, which is the likely cause, so none is drawn there any more |
 | seeds 2160 to 2219 | 59. In seed 2207 a ghost's late patch is missing, which is not diagnosed |
+| seeds 3000 to 3029 | 29. Seed 3015 lists one hold more, which is not diagnosed |
 
-In that last run one of 144 changes that should change no table did, where the prototype had 10 of 1,110. A renamed mapping is now the same version, so none of the 48 renamings could.
+Of seeds 2160 to 2219, one of 144 changes that should change no table did, where the prototype had 10 of 1,110. A renamed mapping is now the same version, so none of the 48 renamings could.
 
 ## Wrong guesses
 
@@ -63,3 +65,5 @@ In that last run one of 144 changes that should change no table did, where the p
 - **"A default is the receiver's business."** Own inserts left their defaults out, so they changed with the schema. Logging each default would cost every insert. An own row now has the default that
   its column came with, and an insert logs a default only if it is a later one.
 - **"Putting the body's atoms in another order changes nothing."** It changes the anchor, and so the row's birth. The row's edits stayed with a ghost, and were not even listed.
+- **"A retired laptop can be sealed for all time."** A mark cannot be taken back. When the laptop was put back it took that mark for proof of a lost disk, and started over without end.
+- **"An edition's wave is stamped like any transaction."** It is made while the peer opens, when the time of day is still 0. The clock looked far ahead, and leapt by up to 270 s at each change.

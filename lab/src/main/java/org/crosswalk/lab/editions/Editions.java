@@ -83,6 +83,13 @@ public final class Editions {
         long clock = Math.max(
                 Tau.clockAt(EPOCH_MS + cluster.nowMs() + skewMs) + 500,
                 network.since().clock() + 1000);
+        if (kind == Kind.RETIRE_KEEP) {
+            // As apply does. The sequential run keeps nothing of a peer that is later than the stamp.
+            clock = cluster.hosts().stream()
+                    .filter(Host::isUp)
+                    .mapToLong(host -> host.engine().clock() + 1)
+                    .reduce(clock, Math::max);
+        }
         Network next = NetworkReader.read(edits.sources())
                 .after(network, Tau.stamp(clock, Tau.EDITIONS), kind == Kind.KEEP || kind == Kind.RETIRE_KEEP);
         network = next;

@@ -3,6 +3,7 @@ package org.crosswalk.lab.editions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
+import org.crosswalk.value.Tau;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,14 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    void norByAWiderFilter() {
+    void anEditionPutsNoClockAhead() {
+        Story story = new Story(NORTH_SOUTH).put("north", "exam", "e1", "A").apply(NORTH_SOUTH, NORTH_WEST);
+        assertThat(story.host("north").engine().clock())
+                .isLessThan(Tau.clockAt(Editions.EPOCH_MS + story.cluster().nowMs()));
+    }
+
+    @Test
+    void aWiderFilterSendsNoPastEither() {
         Story story = new Story(copy("north", "west", "n = 'ada'"))
                 .put("north", "exam", "e1", "PAST", "bo")
                 .grade("north", "e1", "NOW")
@@ -43,7 +51,7 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    void norIfTheSourcesClockIsAheadAndHasBeenAskedFor() {
+    void noPastIsSentIfTheSourcesClockIsAheadAndHasBeenAskedFor() {
         assertThat(heardFromAClockAhead(HOUR_MS)).doesNotContain("PAST");
     }
 

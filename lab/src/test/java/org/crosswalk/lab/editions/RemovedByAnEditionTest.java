@@ -61,7 +61,14 @@ class RemovedByAnEditionTest {
                 .apply(NORTH_WEST);
         assertThat(story.exams("west")).isEqualTo("e2 B");
 
-        story.putBack().apply(mappings).put(peer, "exam", "e3", "C").loseDisk(peer);
+        story.putBack().apply(mappings);
+        long series = story.host(peer).engine().stepSeries();
+        story.offline(peer).online(peer);
+        assertThat(story.host(peer).engine().stepSeries())
+                .as("it has not started over again")
+                .isEqualTo(series);
+
+        story.put(peer, "exam", "e3", "C").loseDisk(peer);
         assertThat(List.of(peer, "north", "west")).map(story::exams).containsOnly("e1 A, e2 B, e3 C");
     }
 

@@ -109,6 +109,10 @@ final class Sealer {
         if (peer == self) {
             return isLaptop ? Tau.NONE : OwnLog.lastWave(batch, meta);
         }
+        if (origin.launched.equals(Tau.NEVER)) {
+            // No more will come from a retired laptop. A mark cannot be taken back, and the laptop may be put back.
+            origin.launched = Tau.stamp(meta.clock, peer);
+        }
         return meta.repair.isSome() ? Tau.NONE : origin.launched;
     }
 }

@@ -121,7 +121,7 @@ final class Uptake {
     }
 
     private void runWave(List<Link> retired, List<Key> speakers) {
-        Tau wave = core.clock.forTransaction(core.delivery.wallMs());
+        Tau wave = core.clock.forEdition();
         Debt root = core.delivery.outboxes.newRoot(wave);
         List<Change> adopted = new ArrayList<>();
         for (Link link : retired) {

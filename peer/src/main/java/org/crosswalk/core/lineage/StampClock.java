@@ -31,7 +31,15 @@ public final class StampClock {
     }
 
     public Tau forTransaction(long wallMs) {
-        long earliest = earliest(wallMs);
+        return from(earliest(wallMs));
+    }
+
+    /** For a wave that is made while the peer opens, and does not know the time of day yet. */
+    public Tau forEdition() {
+        return from(meta.clock + 1);
+    }
+
+    private Tau from(long earliest) {
         if (isRestored) {
             return take(nextWith(earliest, USUAL_MICROS + (int) (meta.run % (REPAIR_MICRO - USUAL_MICROS))));
         }
