@@ -162,7 +162,10 @@ class ReplayTest {
             peer.finish();
             peer.add(resend.run(logged.equals(log.get(log.size() * 3 / 4)) ? 1 : 0));
         }
-        peer.add(resend.run(Integer.MAX_VALUE));
+        assertThat(resend.isDone()).isFalse();
+        for (int slices = 0; slices < log.size() && !resend.isDone(); slices++) {
+            peer.add(resend.run(Integer.MAX_VALUE));
+        }
         assertThat(resend.isDone()).isTrue();
         assertThat(peer.sent).isEqualTo(inOrder(log).sent);
     }
