@@ -1,0 +1,50 @@
+# The third core's meaning: one at a time, with ghosts and returns
+
+**The problem.** Of 208 bugs in the second core, 109 came from three decisions: an edit of a derived row was a patch that had to find its way home, a row had no identity, and each cell was dated alone.
+
+**The options** were three sequential models, which are in the history with their 104 scenarios.
+
+| model | its idea | what it costs |
+|---|---|---|
+| `identity` | A row has an identity, and its key is a cell | Pointers are resolved in up to 12 passes, and statements must be told when they part |
+| `keys` | Facts find their row by key and root | Each root travels, and a directory is a fixpoint within a round |
+| `operations` | Going out, a match supports a row. Going back, it only updates | Memory of what was sent |
+
+The prototype ran `operations`, as two pure step functions, and we kept that. It passed 427 of the project's 451 scenarios and 93 of the models' 104. `docs/third-core-meaning.md` has the rules.
+
+## Children must say the same of their parent
+
+The prototype's figures, in bytes written for each edit of a course with 300 or 1,000 exams:
+
+| what differed between exams | with it | without |
+|---|---|---|
+| A gathered value named the exam that carried it | 65,186 | 3,313 |
+| Blanks were gathered | 110,470 | 2,865 |
+| A course remembered the home of its exam's student | 29,996 | 2,465 |
+| A new support displaced the one that spoke | 43,691 | 3,681 |
+
+The switches that brought these faults back are gone. `crosswalk-lab flat` still measures the cases.
+
+## The prototype's failures, by family
+
+| family | rule | what we did not take |
+|---|---|---|
+| Deleting a copy changed a value at the origin (7 of 200 seeds on the ring) | A deleted copy leaves the values of its last moment in rows that were entered elsewhere | Letting those values follow their sources. That is closer to "the loser shows", but the judge of properties cannot see through a hidden row, and objected in 6 more of 2,200 seeds |
+| A ghost's correction was invisible under a held end | It counts wherever its row shows | Telling by the sender's feed whether the row is only kept by a hold. No source may reach the meaning |
+| A grade vanished while a relay's scale lacked its letter | A reference without a parent is read as the last that had one | Falling back on a losing value. An update leaves no loser |
+| A 41st exam did not bring back its deleted course | A row that has been deleted hears of all later members | Letting children bring back their parent, which misses rows without a foreign key. Hearing of every member always, which is two more row writes for each exam |
+| A resit stayed hidden behind a relay | A row that is no parent passes on the date of its last member | The same for parents, which would wake all children |
+| An upsert's repeated reference counted as a move | An upsert enters only what differs | |
+| A lost fill was not listed | The row that has left says so to its binding | An index of all fills, which status would have to read |
+| At most 64 peers could be distrusted | A taint is a set of origins | |
+
+**A wrong guess.** We made a NULL leave the corrections that it hides at home, as a delete does. Three scenarios say that clearing a cell withdraws one's own correction, and they are right: that is how a resit is taken back.
+
+**A fault that we brought in.** Moving rows made more tables run their local rules. That woke a rule which gave a parent to a placeholder that had already lost to a real letter: 299 extra scale rows among 200,000 on 24 processes. `count` did not show it. We first suspected replay, since it seemed to depend on timing. A log of one exam's steps showed in a minute that it did not.
+
+## What is open
+
+- `properties` still fails about one seed in 300. Nearly all need a copy that is deleted, its key used again, and a second delete. An older value then shows, which the contract allows and the judge does not.
+- A placeholder parent that has been copied to a laptop is kept by that laptop's own while it is away.
+- Home's correction of a host's own exam leaves with home's own guard. The same rule takes back a mark whose approval is withdrawn, and no mapping tells the two apart.
+- A parent that has lost its support is still joined. So a row that takes a value from it stays beyond a relay that holds its delete. Ending that for mappings without a cycle lost the grades of three scenarios.
