@@ -43,7 +43,7 @@ public final class Undoing {
         this.constraints = constraints;
         this.shown = shown;
         this.undo = undo;
-        String[] parts = undo.transaction().split(":");
+        String[] parts = undo.transaction().split(":", -1);
         require(
                 parts.length == 2 && parts[0].equals(plan.peers.get(plan.self)) && parts[1].matches("[0-9]{1,18}"),
                 "it is no transaction of this peer");
@@ -61,11 +61,12 @@ public final class Undoing {
                 .flatMap(change -> change.asApplied(plan, rows))
                 .toList();
         require(logged.stream().noneMatch(change -> change.kind == State.UNDO), "it is an undo");
-        logged.forEach(this::requireNotAccepted);
+
         List<Change> taken = logged.stream()
                 .filter(change -> isChosen(change) && !isUndone(item(change), target))
                 .toList();
         require(!taken.isEmpty(), "nothing of it is left");
+        taken.forEach(this::requireNotAccepted);
         taken.forEach(change -> requireNothingSince(change, taken));
         taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
@@ -224,7 +225,7 @@ public final class Undoing {
                             || change.rel.isName(c)
                             || change.rel.mayBeUnknown[c]
                             || change.body.cell(c) == null
-                            || change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL
+                            || (change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL)
                             || row.cells().get(c).stream()
                                     .anyMatch(cell -> !cell.age().equals(target) && cell.kind() != Cell.Kind.NULL)
                             || item(change).stateAt(target.previous()).marks.stream()

@@ -83,11 +83,11 @@ public final class Binding {
     /** The id of a row that left at this time. */
     Value localAt(Value value, Tau left) {
         Value id = Unknown.usual(value);
-        Cell first = Unknown.CODE.is(value) ? decided(value, ID) : null;
-        for (Cell entry = first;
-                entry != null && (entry == first || entry.age().isAtLeast(left));
-                entry = entry.next()) {
-            id = entry.value();
+        if (Unknown.CODE.is(value) && decided(value, ID) instanceof Cell latest) {
+            id = latest.value();
+            for (Cell entry = latest.next(); entry != null && entry.age().isAtLeast(left); entry = entry.next()) {
+                id = entry.value();
+            }
         }
         return id;
     }
@@ -98,7 +98,8 @@ public final class Binding {
         }
         Value known = resolved.get(value);
         if (known == null) {
-            resolved.put(value, known = world.about(value, () -> follow(localAt(value, Life.NOW))));
+            known = world.about(value, () -> follow(localAt(value, Life.NOW)));
+            resolved.put(value, known);
         }
         return known;
     }
@@ -228,14 +229,16 @@ public final class Binding {
         Value meant = resolve(value);
         List<Value> known = spelled.get(meant);
         if (known == null) {
-            spelled.put(meant, known = world.about(value, () -> searchSpellings(meant)));
+            known = world.about(value, () -> searchSpellings(meant));
+            spelled.put(meant, known);
         }
         return known.contains(value) ? known : State.plus(known, value);
     }
 
     private List<Value> searchSpellings(Value meant) {
         List<Value> found = everBoundTo(meant);
-        found.removeIf(candidate -> candidate != meant && !resolve(candidate).equals(meant));
+        found.removeIf(
+                candidate -> !candidate.equals(meant) && !resolve(candidate).equals(meant));
         found.sort(Comparator.comparingInt(Value::hashCode));
         return found;
     }

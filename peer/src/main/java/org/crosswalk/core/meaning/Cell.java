@@ -104,7 +104,9 @@ public record Cell(
     }
 
     Cell before(@Nullable Cell other) {
-        return other == next ? this : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
+        return other == null && next == null
+                ? this
+                : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
     }
 
     /** With one stamp in the place of another, in the whole chain. */
@@ -128,7 +130,7 @@ public record Cell(
     /** A value that is gathered back into a parent forgets which child has carried it. Else no two children would say the same. */
     Cell lessChoosers() {
         Stamps own = causes.size() > 1 && causes.has(age) ? Stamps.of(age) : causes;
-        return own == causes && next == null
+        return own.equals(causes) && next == null
                 ? this
                 : new Cell(
                         value,
@@ -171,6 +173,7 @@ public record Cell(
 
     /** The same in every run, since it breaks ties. */
     @Override
+    @SuppressWarnings("EnumOrdinal") // An enum's own hash differs from run to run.
     public int hashCode() {
         long hash =
                 (((value.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31

@@ -146,7 +146,7 @@ public record Claim(
         Cell[] next = Arrays.copyOf(cells, change.cells.length);
         for (int c = 0; c < next.length; c++) {
             if (change.cells[c] != null) {
-                next[c] = change.cells[c] == Cell.GONE ? null : change.cells[c];
+                next[c] = change.cells[c].equals(Cell.GONE) ? null : change.cells[c];
             }
         }
         return change.is(OF_PATCH)

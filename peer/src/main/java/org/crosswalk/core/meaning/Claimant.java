@@ -49,7 +49,7 @@ final class Claimant {
                         && (target.anchor != match.join().start
                                 || witness.part().key().equals(speaker.key));
                 for (Image.Witness other : speaking) {
-                    speaks &= other.part() != witness.part()
+                    speaks &= !other.part().equals(witness.part())
                             || !other.claim()
                                     .support()
                                     .taint()

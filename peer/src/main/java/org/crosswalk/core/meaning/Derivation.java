@@ -50,7 +50,7 @@ record Derivation(
         int position = row.rel().keyPlace[spot.column()];
         if (spot.atom() == target.anchor
                 && position >= 0
-                && witness != row.witnesses().getFirst()) {
+                && !witness.equals(row.witnesses().getFirst())) {
             return List.of(witness.claim().support().with(witness.part().key().get(position), Cell.Kind.ENTERED));
         }
         List<Cell> cells = row.cells().get(spot.column());

@@ -55,7 +55,7 @@ final class Equalities {
                 row.cells().get(column).stream()
                         .filter(cell -> cell.kind() == Cell.Kind.PLACEHOLDER
                                 ? Unknown.SHARED.is(cell.value()) || (isStated && Unknown.isNameless(cell.value()))
-                                : cell == winner
+                                : cell.equals(winner)
                                         && (cell.value().isReal() || (isStated && Unknown.CODE.is(cell.value()))))
                         .toList(),
                 column,

@@ -105,9 +105,10 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         List<List<Cell>> mixed = new ArrayList<>(cells);
         Value[] winners = values.clone();
         for (int c = 0; c < winners.length; c++) {
+            List<Cell> then = earlier.cells.get(c);
             List<Cell> both = Stream.concat(
-                            cells.get(c).stream().filter(Cell::isCorrection),
-                            earlier.cells.get(c).stream().filter(cell -> !cell.isCorrection()))
+                            cells.get(c).stream().filter(cell -> cell.isCorrection() && !isHiddenIn(then, cell)),
+                            then.stream().filter(cell -> !cell.isCorrection()))
                     .sorted(rel::compareStrength)
                     .toList();
             if (!both.isEmpty() && rel.keyPlace[c] < 0) {
@@ -116,5 +117,12 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             }
         }
         return new Image(rel, parts, witnesses, mixed, winners);
+    }
+
+    private static boolean isHiddenIn(List<Cell> cells, Cell correction) {
+        return cells.stream()
+                .anyMatch(cell -> cell.kind() == Cell.Kind.NULL
+                        && !cell.isCorrection()
+                        && correction.age().isAtMost(cell.saw()));
     }
 }

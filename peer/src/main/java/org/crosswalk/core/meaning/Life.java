@@ -99,7 +99,7 @@ public final class Life {
         for (int i = 0; i < statements.size(); i++) {
             Statement mine = statements.get(i);
             Statement theirs = other.statements.get(i);
-            if (mine != theirs
+            if (!mine.equals(theirs)
                     && !(mine.claim().hasSupportOf(theirs.claim())
                             && readsAlike(
                                     mine.claim(),

@@ -12,7 +12,10 @@ final class Merge {
     private Merge() {}
 
     static Image of(Rel rel, List<Value> key, Life life) {
-        return life.alone != null ? life.alone : (life.alone = of(rel, List.of(new Image.Piece(key, life)), 1));
+        if (life.alone == null) {
+            life.alone = of(rel, List.of(new Image.Piece(key, life)), 1);
+        }
+        return life.alone;
     }
 
     /** Only the first {@code stating} parts give their statements. */
@@ -70,12 +73,9 @@ final class Merge {
         for (Image.Piece part : parts) {
             for (Claim patch : part.life().patches) {
                 Cell said = patch.cell(column);
-                hear(
-                        rel,
-                        said != null && patch.is(Claim.LATE) && !said.isCorrection() && !said.isTombstone() && !isOwn
-                                ? null
-                                : said,
-                        cells);
+                if (said != null && (!patch.is(Claim.LATE) || countsLate(said, part, parts, isOwn))) {
+                    hear(rel, said, cells);
+                }
             }
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column) {
@@ -115,7 +115,7 @@ final class Merge {
         for (int i = 0; i < typed.size(); i++) {
             Cell edit = typed.get(i);
             if (edit.kind() == Cell.Kind.NULL) {
-                cells.removeIf(cell -> cell.age().isAtMost(edit.saw()) || cell == filler);
+                cells.removeIf(cell -> cell.age().isAtMost(edit.saw()) || cell.equals(filler));
                 first = i;
             }
             cells.replaceAll(cell -> cell.age().isAtMost(edit.saw()) ? cell.replaced() : cell);
@@ -159,5 +159,11 @@ final class Merge {
                         .anyMatch(reference -> reference.columns().contains(position)
                                 && reference.parent().equals(rel.table.name()));
         return here.with(isOwnParent ? key.getFirst() : rel.blank(position, key), Cell.Kind.PLACEHOLDER);
+    }
+
+    /** A ghost's correction counts in its row, and its other values in one that was entered here. What it says of an earlier key does not. */
+    private static boolean countsLate(Cell said, Image.Piece part, List<Image.Piece> parts, boolean isOwn) {
+        return (part.life().isLive() || !parts.getFirst().life().isLive())
+                && (isOwn || said.isCorrection() || said.isTombstone());
     }
 }

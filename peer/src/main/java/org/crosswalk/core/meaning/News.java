@@ -142,7 +142,7 @@ final class News {
         Route route = result.cause().route();
         return rule.isInvented(formula.term())
                 || Derivation.hasBeenThere(target, witness)
-                || (!hasOther && result.cell().isCorrection() && !target.isCounted)
+                || (!hasOther && result.cell().isCorrection() && !route.isCopy && !target.isCounted)
                 || (route.isReturned
                         && (!hasOther
                                 || Arrays.stream(target.formulas)
@@ -202,7 +202,7 @@ final class News {
 
     /**
      * A ghost sends corrections. If it was deleted here, or moved to this row by a correction, it also leaves the values that it gave, but
-     * for those of own rows that went with it.
+     * for those of own rows that are gone.
      */
     private boolean isKept(Cell cell, Target.Formula formula) {
         if (cell.isCorrection() || ghost == null) {
@@ -215,10 +215,7 @@ final class News {
                                 .anyMatch(
                                         spot -> derivation.read(spot).getFirst().isCorrection()))
                 && (cell.author().origin() != speaker.plan.self
-                        || (speaker.txn.isAfter(ghost.left) && speaker.stillSends(target.peer, cell))
                         || formula.owners().stream()
-                                .allMatch(
-                                        spot -> speaker.tables.current(derivation.row(spot.atom())) instanceof Image now
-                                                && now.life().isLive()));
+                                .allMatch(spot -> speaker.tables.livesOn(derivation.row(spot.atom()))));
     }
 }

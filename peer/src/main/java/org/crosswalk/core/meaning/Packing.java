@@ -73,8 +73,9 @@ public final class Packing {
         return new Claim(birth, support, List.of(homes), latest, depth, head >> 1, member, cells);
     }
 
+    @SuppressWarnings("EnumOrdinal") // The order of kinds and verbs is part of the format.
     private void write(Encoder out, Cell cell) {
-        if (cell == null || cell == Cell.GONE) {
+        if (cell == null || cell.equals(Cell.GONE)) {
             out.octet(cell == null ? ABSENT : GONE);
             return;
         }

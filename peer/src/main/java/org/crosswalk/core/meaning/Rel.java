@@ -100,7 +100,8 @@ public final class Rel {
         private void combine(Image row, Value[] values, int at, List<List<Value>> all) {
             if (at < values.length) {
                 for (Cell cell : row.cells().get(columns[at])) {
-                    if (!((values[at] = listed(at, cell.value())) instanceof Value.Null)) {
+                    values[at] = listed(at, cell.value());
+                    if (!(values[at] instanceof Value.Null)) {
                         combine(row, values, at + 1, all);
                     }
                 }

@@ -105,9 +105,8 @@ final class Seniority {
 
     private static int place(Statement statement, List<Statement> seniors) {
         int place = 0;
-        while (place < seniors.size()
-                && seniors.get(place) != statement
-                && !seniors.get(place).claim().hasSupportOf(statement.claim())) {
+        while (place < seniors.size() && !seniors.get(place).claim().hasSupportOf(statement.claim())) {
+
             place++;
         }
         return place;

@@ -5,12 +5,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Table;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
@@ -21,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * transaction. Stepping it again with nothing changed changes nothing, so a runner may step it more often than is needed.
  */
 public final class Speaker {
-    /** An item that takes back claims more often than this in one transaction stays as it is, and reports a stopped chase. */
-    private static final int MOST_FLIPS = 8;
 
     private static final int MOST_EARLIER = 4;
     private static final int MOST_TURNS = 3;
@@ -51,8 +46,8 @@ public final class Speaker {
     /** It is a binding whose reasons do not count in this round. */
     boolean isDoubted;
 
-    private final Rules rules;
-    private final boolean isLocal;
+    final Rules rules;
+    final boolean isLocal;
     private List<Given> claims = List.of();
     private final Map<Object, Integer> places = new HashMap<>();
     private final List<Given> names = new ArrayList<>();
@@ -85,123 +80,11 @@ public final class Speaker {
         isDoubted = round < doubt.until() && doubt.until() < plan.atlas.lastRound;
         alarm = isDoubted ? doubt.until() : 0;
         Said wanted = wanted(settled.claims(), settled.earlier());
-        if (round >= plan.atlas.lastRound) {
-            return withholding(wanted, last.claims(), last.erasures(), last.flips());
-        } else if (last.withheld() != 0 && last.flips() == 0 && fingerprint(wanted) == last.withheld()) {
-            return last;
-        }
-        int lag = rel.isBindings ? doubt.asLag() : plan.atlas.recurses() ? lag(last, round) : 0;
-        if (lag == 0) {
-            return bounded(wanted, last);
-        }
-        Said said = bounded(paced(wanted, last, round, lag), last);
-        return new Said(
-                said.claims(),
-                said.earlier(),
-                said.erasures(),
-                said.told(),
-                said.stoppedAt(),
-                said.flips(),
-                said.withheld(),
-                lag);
-    }
-
-    /** What rested on a deduction that is taken back now, and is deeper by n, is gone in n rounds. */
-    private int lag(Said last, int round) {
-        int lag = last.lag();
-        for (Given was : last.claims()) {
-            if (isDeduced(was)
-                    && !(places.get(Deduction.fact(was)) instanceof Integer at && !isDeeper(claims.get(at), was))) {
-                lag = Math.max(lag, Tau.ROUNDS + round - was.claim().depth());
-            }
-        }
-        return lag;
-    }
-
-    /** A new or deeper deduction waits until it cannot rest on one that was taken back. So no rows are left supporting each other. */
-    private Said paced(Said wanted, Said last, int round, int lag) {
-        Map<Object, Given> standing = new HashMap<>();
-        last.claims().stream().filter(Speaker::isDeduced).forEach(was -> standing.put(Deduction.fact(was), was));
-        List<Given> ripe = new ArrayList<>();
-        for (Given given : wanted.claims()) {
-            int due = Math.min(lag - Tau.ROUNDS + given.claim().depth(), plan.atlas.lastRound);
-            if (due <= round
-                    || !isDeduced(given)
-                    || (standing.get(Deduction.fact(given)) instanceof Given was && !isDeeper(given, was))) {
-                ripe.add(given);
-            } else {
-                alarm = alarm == 0 ? due : Math.min(alarm, due);
-            }
-        }
-        return new Said(ripe, wanted.earlier(), wanted.erasures(), wanted.told(), wanted.stoppedAt(), 0, 0);
-    }
-
-    private static boolean isDeduced(Given given) {
-        return given.claim().is(Claim.DEDUCED);
-    }
-
-    private boolean canFlip(Given given) {
-        return plan.atlas.canFlip(given.head());
-    }
-
-    private Said bounded(Said wanted, Said last) {
-        if ((last.claims().isEmpty() && last.flips() < MOST_FLIPS)
-                || wanted.claims().equals(last.claims())) {
-            return flipped(wanted, last.flips());
-        }
-        Map<Object, Given> next = new HashMap<>();
-        wanted.claims().forEach(given -> next.put(place(given), given));
-        if (last.flips() < MOST_FLIPS) {
-            boolean takesBack = last.claims().stream()
-                    .anyMatch(was -> canFlip(was)
-                            && !(next.get(place(was)) instanceof Given is
-                                    && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
-            return flipped(wanted, last.flips() + (takesBack ? 1 : 0));
-        }
-        // From here on its claims can only deepen or end.
-        List<Given> kept = last.claims().stream()
-                .filter(was -> canFlip(was) && next.containsKey(place(was)))
-                .map(was -> next.get(place(was)) instanceof Given is && isDeeper(is, was) ? is : was)
-                .distinct()
-                .toList();
-        kept = both(wanted.claims().stream().filter(given -> !canFlip(given)).toList(), kept);
-        return withholding(wanted, kept, wanted.erasures(), last.flips());
-    }
-
-    private static boolean isDeeper(Given one, Given other) {
-        return one.claim().depth() > other.claim().depth();
-    }
-
-    /** It stays so until what it would say changes in a later transaction. */
-    private Said withholding(Said wanted, List<Given> kept, List<Given> passed, int flips) {
-        if (kept.equals(wanted.claims())) {
-            return new Said(kept, wanted.earlier(), passed, told, wanted.stoppedAt(), flips, 0);
-        }
-        int mapping = wanted.claims().stream()
-                .mapToInt(given -> given.head() / Plan.HEADS - 1)
-                .reduce(0, Math::max);
-        return new Said(
-                kept,
-                wanted.earlier(),
-                passed,
-                wanted.told(),
-                mapping,
-                flips,
-                fingerprint(wanted(kept, wanted.earlier())));
-    }
-
-    private static Said flipped(Said said, int flips) {
-        return flips == 0
-                ? said
-                : new Said(said.claims(), said.earlier(), said.erasures(), said.told(), said.stoppedAt(), flips, 0);
-    }
-
-    private static int fingerprint(Said said) {
-        return said.claims().hashCode() | 1;
+        return new Restraint(this).apply(wanted, last, round, doubt);
     }
 
     /** What it says must be what it would say again, having said it. */
-    private Said wanted(List<Given> said, List<Given> earlier) {
+    Said wanted(List<Given> said, List<Given> earlier) {
         if (rel == plan.keyedEdits) {
             KeyedEdit.speak(this);
             return new Said(List.of(), List.of(), List.copyOf(erasures), told, -1, 0, 0);
@@ -222,7 +105,7 @@ public final class Speaker {
         return new Said(claims, superseded(said, earlier), List.copyOf(erasures), told, stoppedAt, 0, 0);
     }
 
-    private static List<Given> both(List<Given> some, List<Given> others) {
+    static List<Given> both(List<Given> some, List<Given> others) {
         return others.isEmpty()
                 ? some
                 : Stream.concat(some.stream(), others.stream()).toList();
@@ -268,10 +151,11 @@ public final class Speaker {
                 new PlaceholderParents(this).speak(row);
             }
         } else {
+            Announcements announcements = new Announcements(this);
             if (row != null) {
-                scout(row);
+                announcements.scout(row);
             }
-            tellBindings();
+            announcements.tellBindings();
         }
     }
 
@@ -289,7 +173,7 @@ public final class Speaker {
             for (Join join : rules.joins(driver, isLocal, now)) {
                 for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
                         ? List.<Match>of()
-                        : matches(join, driver, now)) {
+                        : new Matches(this).of(join, driver, now)) {
                     for (Target target : join.rule.targets) {
                         Claimant.give(this, now, target, match, null);
                     }
@@ -302,153 +186,16 @@ public final class Speaker {
                     && merged.parts().stream().anyMatch(part -> part.life() == life);
             if (life.isRekeyed) {
                 if (isLocal && !isErasing) {
-                    showUnderNewKey(life);
+                    new CorrectedKey(this).speak(life);
                 }
             } else if (!life.isLive() && !goesOnUnderItsId && (plan.circles(rel) || isErasing)) {
-                recall(now, now.ghost(rel, new Image.Piece(key, life)));
+                new Ghosts(this).speak(now, now.ghost(rel, new Image.Piece(key, life)));
             }
             if (life.isDead && life.left.equals(txn)) {
                 dead = dead.with(Stamps.of(life.birth));
             }
         }
         return row;
-    }
-
-    /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
-    private void recall(Tables now, Image ghost) {
-        Life life = ghost.life();
-        Tables then = tables.before(life.left);
-        boolean isLate = readCells(ghost)
-                .map(List::getFirst)
-                .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
-        Image asThen = then.resolved(
-                life.isDeleted && then.current(ghost) instanceof Image last ? ghost.withEntriesOf(last) : ghost);
-        boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
-        List<Join> joins = new ArrayList<>(rules.joins(asThen, isLocal, then));
-        rules.joinsOfGhosts(rel, isLocal).stream()
-                .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
-                .forEach(joins::add);
-        joins.forEach(join -> recall(now, then, isLate ? now : then, join, asThen, life));
-        // A hidden row may be moved at its source. The corrections of the parents that it had stay at home all the
-        // same.
-        if (life.isHidden
-                && then.current(ghost) instanceof Image last
-                && !Arrays.equals(last.values(), asThen.values())) {
-            rules.joins(last, isLocal, then).forEach(join -> recall(now, then, then, join, last, life));
-        }
-    }
-
-    private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {
-        for (Match match : !join.rule.deduces && (plan.atlas.isCyclic(join.rule) || isErasing)
-                ? Match.all(join, row, then, spare)
-                : List.<Match>of()) {
-            for (Target target : join.rule.targets) {
-                if (target.recalls(join.start)
-                        && (row.life() == ghost || target.roles[join.start] != Target.Role.TWIN)
-                        && !match.isBroken()
-                        && updated(now, then, match, target, ghost) instanceof Match updated) {
-                    Claimant.give(this, then, target, updated, ghost);
-                }
-            }
-        }
-    }
-
-    private Stream<List<Cell>> readCells(Image row) {
-        return IntStream.range(0, rel.width)
-                .filter(column -> rel.isRead[column])
-                .mapToObj(row.cells()::get);
-    }
-
-    /** Own guards are read as they are now. Other rows only lose what has been undone. */
-    private @Nullable Match updated(Tables now, Tables then, Match match, Target target, Life ghost) {
-        int start = match.join().start;
-        Image[] rows = match.rows().clone();
-        for (int atom = 0; atom < rows.length; atom++) {
-            Image current = atom == start ? null : now.current(rows[atom]);
-            if (target.isGuard[atom]
-                    && rows[atom].own() != null
-                    && (current == null
-                            || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
-                return null;
-            } else if (current != null) {
-                rows[atom] = then.resolved(lessUndone(rows[atom], current));
-            }
-        }
-        return match.seenAs(rows);
-    }
-
-    private static Image lessUndone(Image frozen, Image current) {
-        List<List<Cell>> cells = new ArrayList<>(frozen.cells());
-        Value[] values = frozen.values().clone();
-        for (int c = 0; c < values.length; c++) {
-            List<Cell> present = current.cells().get(c);
-            List<Cell> standing = new ArrayList<>(cells.get(c));
-            if (standing.removeIf(cell -> cell.isCorrection()
-                    && present.stream()
-                            .noneMatch(other -> other.age().isAtLeast(cell.age()) && !other.route().isCopy))) {
-                Tau undone = frozen.winner(c).age();
-                present.stream()
-                        .filter(cell -> cell.isCorrection() && cell.age().isBefore(undone) && !standing.contains(cell))
-                        .toList()
-                        .forEach(standing::add);
-                standing.sort(frozen.rel()::compareStrength);
-                cells.set(
-                        c,
-                        standing.isEmpty()
-                                ? List.of(frozen.support().support().with(Value.NULL, Cell.Kind.NULL))
-                                : standing);
-                values[c] = cells.get(c).getFirst().value();
-            }
-        }
-        return new Image(frozen.rel(), frozen.parts(), frozen.witnesses(), cells, values);
-    }
-
-    /** Tells a guarded mapping's target of each subject for which the guard is open. */
-    private void scout(Image row) {
-        for (Rules.Scout scout : rules.scouts(rel, key)) {
-            Value subject = row.values()[scout.column()];
-            if (scout.parent() != null) {
-                List<Image> parents = tables.find(scout.parent().byKey, List.of(subject));
-                subject = parents.isEmpty() ? Value.NULL : parents.getFirst().values()[scout.nameColumn()];
-            }
-            if (!(subject instanceof Value.Null)) {
-                List<Value> tag = List.of(new Value.Int(plan.tag(subject)));
-                Claim open = new Claim(
-                        Binding.BIRTH,
-                        Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
-                        List.of(),
-                        Tau.NONE,
-                        1,
-                        0,
-                        Tau.NONE,
-                        new Cell[1]);
-                give(new Given(scout.peer(), Plan.SCOUT, tag, tag, 0, source(0), open));
-            }
-        }
-    }
-
-    /** Placeholders travel as they are spelled. What they stand for follows to each neighbour that was ever shown one. */
-    private void tellBindings() {
-        for (int i = 0; i < told.size(); i++) {
-            Said.Told one = told.get(i);
-            if (rel.naming != null && txn.isOld()) {
-                tables.binding.spellings(one.placeholder()).stream()
-                        .filter(Unknown.SHARED::is)
-                        .forEach(old -> tell(one.peer(), old));
-            }
-            int place = Route.place(plan.atlas.idOfBindings(one.peer()), Binding.OFFER);
-            List<Cell> offers = rel
-                    .authors
-                    .front(tables.world.about(one.placeholder(), () -> tables.binding.offers(one.placeholder())))
-                    .stream()
-                    .filter(offer -> !offer.route().wasIn(place))
-                    .map(offer -> offer.by(offer.route().plus(place), offer.taint()))
-                    .toList();
-            if (!offers.isEmpty()) {
-                bind(one.peer(), one.placeholder(), Binding.OFFER, Cell.chain(offers), 0);
-                offers.forEach(offer -> tell(one.peer(), offer.value()));
-            }
-        }
     }
 
     void bind(int peer, Value placeholder, int column, Cell to, int source) {
@@ -498,8 +245,8 @@ public final class Speaker {
         Integer known = places.putIfAbsent(Deduction.fact(given), claims.size());
         if (known == null) {
             claims.add(given);
-        } else if (isDeeper(claims.get(known), given)
-                || (!isDeeper(given, claims.get(known))
+        } else if (Restraint.isDeeper(claims.get(known), given)
+                || (!Restraint.isDeeper(given, claims.get(known))
                         && given.claim()
                                 .member()
                                 .isBefore(claims.get(known).claim().member()))) {
@@ -507,7 +254,7 @@ public final class Speaker {
         }
     }
 
-    private static Object place(Given given) {
+    static Object place(Given given) {
         return List.of(given.peer(), given.head(), given.row(), given.source());
     }
 
@@ -524,15 +271,7 @@ public final class Speaker {
 
     /** A ghost that is older than a mapping's text only repeats what that peer has had from it. */
     boolean hasSent(int peer, Cell correction) {
-        return hasAge(memory, peer, correction);
-    }
-
-    boolean stillSends(int peer, Cell value) {
-        return hasAge(memory.subList(0, standing), peer, value);
-    }
-
-    private static boolean hasAge(List<Given> claims, int peer, Cell correction) {
-        return claims.stream()
+        return memory.stream()
                 .filter(given -> given.peer() == peer)
                 .flatMap(given -> Arrays.stream(given.claim().cells()))
                 .flatMap(first -> Stream.iterate(first, cell -> cell != null, Cell::next))
@@ -562,81 +301,6 @@ public final class Speaker {
         return memory.indexOf(given) < standing;
     }
 
-    /** A reference that finds no parent is held here, and is read as the last one that did. So its row does not vanish further on. */
-    private List<Match> matches(Join join, Image driver, Tables now) {
-        List<Match> matches = Match.all(join, driver, now, null);
-        Image read = driver;
-        for (int i = 0;
-                matches.isEmpty() && i < MOST_EARLIER && withEarlierReference(join, read, now) instanceof Image earlier;
-                i++) {
-            read = earlier;
-            matches = Match.all(join, read, now, null);
-        }
-        return matches;
-    }
-
-    /** Null if each parent that the rule joins is there, or the row has never had another. */
-    private @Nullable Image withEarlierReference(Join join, Image row, Tables now) {
-        for (Atom atom : join.rule.body) {
-            Table.ForeignKey reference = Rule.reference(join.rule.body.get(join.start), atom);
-            if (reference == null || join.rule.deduces) {
-                continue;
-            }
-            int[] columns = Rel.ints(reference.columns());
-            Tau changed =
-                    Arrays.stream(columns).mapToObj(c -> row.winner(c).age()).reduce(Tau.NONE, Tau::max);
-            if (changed.isAfter(row.life().since)
-                    && !row.at(columns).contains(Value.NULL)
-                    && !now.hasParent(row, reference)
-                    && now.before(changed).row(rel, key, true) instanceof Image earlier
-                    && !earlier.at(columns).equals(row.at(columns))) {
-                return now.resolved(row.withCellsOf(earlier, columns));
-            }
-        }
-        return null;
-    }
-
-    /** The row stays stored under the key that it was given, and supports one under the corrected key with all its values. */
-    private void showUnderNewKey(Life life) {
-        Image row = Merge.of(rel, key, life);
-        Claim own = life.statements.stream()
-                .filter(Statement::isOwn)
-                .findFirst()
-                .orElseThrow()
-                .claim();
-        Cell[] cells = new Cell[rel.width];
-        List<Value> corrected = new ArrayList<>(key);
-        for (int c = 0; c < cells.length; c++) {
-            if (rel.keyPlace[c] < 0) {
-                cells[c] = Cell.chain(row.cells().get(c));
-            } else if (Merge.cell(rel, row.parts(), List.of(), c).stream()
-                            .filter(cell -> rel.beatsInsert(cell, own.support()))
-                            .findFirst()
-                            .orElse(null)
-                    instanceof Cell cell) {
-                cells[c] = cell;
-                corrected.set(rel.keyPlace[c], cell.value());
-            }
-        }
-        Claim claim = new Claim(
-                life.birth,
-                own.support(),
-                List.of(new Home(rel.id, life.birth, key, true)),
-                own.latest(),
-                0,
-                0,
-                Tau.NONE,
-                cells);
-        give(new Given(
-                plan.self,
-                Plan.SCOUT,
-                List.copyOf(corrected),
-                List.of(new Value.Int(rel.index), Value.NULL),
-                0,
-                source(life.birth.hash()),
-                claim));
-    }
-
     /** A support that is still given, and has a term of several cells. An undo may have to bring back what that was. */
     private boolean isComputedAnew(Given given) {
         return given.claim().exists()
@@ -646,11 +310,13 @@ public final class Speaker {
                 && places.containsKey(place(given));
     }
 
-    private static boolean bindsAlike(Given one, Given other) {
-        return one.head() == Plan.SCOUT
-                && one.subject().isEmpty()
-                && one.claim().cell(Binding.FOUND) instanceof Cell is
-                && other.claim().cell(Binding.FOUND) instanceof Cell was
-                && is.value().equals(was.value());
+    List<Said.Told> told() {
+        return told;
+    }
+
+    /** What it now wants to say in the place of this deduction, or null. */
+    @Nullable
+    Given deduction(Given was) {
+        return places.get(Deduction.fact(was)) instanceof Integer at ? claims.get(at) : null;
     }
 }

@@ -55,7 +55,7 @@ public final class Stamps {
     }
 
     public Stamps with(Stamps others) {
-        if (this == others || hasAll(others)) {
+        if (hasAll(others)) {
             return this;
         } else if (others.hasAll(this)) {
             return others;

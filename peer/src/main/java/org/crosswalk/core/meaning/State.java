@@ -120,7 +120,7 @@ public final class State {
         boolean buries = body.exists() && body.birth().isSome();
         inputs = minus(
                 inputs,
-                input -> input == old
+                input -> input.equals(old)
                         || (buries
                                 && isCopyOf(input.claim(), body.birth())
                                 && input.claim().root().equals(body.root())));
@@ -195,7 +195,7 @@ public final class State {
     }
 
     private void replace(@Nullable Statement old, Statement by) {
-        inputs = plus(old == null ? inputs : minus(inputs, input -> input == old), by);
+        inputs = plus(old == null ? inputs : minus(inputs, input -> input.source() == old.source()), by);
     }
 
     private void undo(Tau stamp) {
@@ -305,7 +305,11 @@ public final class State {
                 return reading.lives;
             }
         }
-        return this == EMPTY ? List.of() : (readings = new Reading(rel, Lives.of(this, rel), readings)).lives;
+        if (this == EMPTY) {
+            return List.of();
+        }
+        readings = new Reading(rel, Lives.of(this, rel), readings);
+        return readings.lives;
     }
 
     public @Nullable Life live(Rel rel) {

@@ -200,29 +200,31 @@ public final class Tables {
             }
         }
         Value[] values = row.values();
+        boolean isCopied = false;
         for (int c = 0; c < values.length; c++) {
             if (row.rel().mayBeUnknown[c]
                     && row.winner(c).value() instanceof Value spelled
                     && Unknown.canBeBound(spelled)) {
-                values = values == row.values() ? values.clone() : values;
+                values = isCopied ? values : values.clone();
+                isCopied = true;
                 values[c] = row.rel().table.columns().get(c).type().fitOrKeep(binding.resolve(spelled));
             }
         }
-        return values == row.values() ? row : new Image(row.rel(), row.parts(), row.witnesses(), row.cells(), values);
+        return !isCopied ? row : new Image(row.rel(), row.parts(), row.witnesses(), row.cells(), values);
     }
 
     /** A reference to a row without a real id loses to a real value, unless an update has chosen such a row. */
     private Image withRealValueFirst(Image row, int column) {
         for (Cell cell : row.cells().get(column)) {
             boolean isReal = binding.resolve(cell.value()).isReal();
-            if (cell.kind() != Cell.Kind.ENTERED || (isReal ? cell == row.winner(column) : !cell.isInsert())) {
+            if (cell.kind() != Cell.Kind.ENTERED || (isReal ? cell.equals(row.winner(column)) : !cell.isInsert())) {
                 break;
             } else if (isReal) {
                 List<List<Cell>> cells = new ArrayList<>(row.cells());
                 cells.set(
                         column,
                         cells.get(column).stream()
-                                .sorted(Comparator.comparing(other -> other != cell))
+                                .sorted(Comparator.comparing(other -> !other.equals(cell)))
                                 .toList());
                 Value[] values = row.values().clone();
                 values[column] = cell.value();
@@ -250,11 +252,8 @@ public final class Tables {
         List<Image> rows = found.get(question);
         if (rows == null) {
             boolean isParent = access.isKey() && values.size() == 1 && access.rel().mayBeUnknown[access.columns()[0]];
-            found.put(
-                    question,
-                    rows = isParent
-                            ? world.about(values.getFirst(), () -> search(access, values))
-                            : search(access, values));
+            rows = isParent ? world.about(values.getFirst(), () -> search(access, values)) : search(access, values);
+            found.put(question, rows);
         }
         return rows;
     }
@@ -323,5 +322,17 @@ public final class Tables {
     /** The own corrections and fills under this key that have found no row. */
     public List<Mark> orphans(Rel rel, List<Value> key) {
         return new Orphans(this).under(rel, key);
+    }
+
+    /** Whether a row of another moment is live, under its key or under one that it has moved to. */
+    boolean livesOn(Image row) {
+        Tau birth = row.life().birth;
+        return (current(row) instanceof Image now && now.life().isLive())
+                || world.find(row.rel().byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                        .map(key -> world.state(row.rel(), key).live(row.rel()))
+                        .toList()
+                        .stream()
+                        .anyMatch(life ->
+                                life != null && life.isMoved() && life.birth.equals(birth) && row.rel().isParent);
     }
 }

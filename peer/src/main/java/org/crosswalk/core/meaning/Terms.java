@@ -86,9 +86,10 @@ final class Terms {
         } else if (term instanceof Variable(int slot)) {
             if (target.spots[slot] == null) {
                 inventions = inventions != null ? inventions : new Value[target.spots.length];
-                return inventions[slot] != null
-                        ? inventions[slot]
-                        : (inventions[slot] = rule.naming(slot).isEmpty() ? invent(slot) : name(slot));
+                if (inventions[slot] == null) {
+                    inventions[slot] = rule.naming(slot).isEmpty() ? invent(slot) : name(slot);
+                }
+                return inventions[slot];
             } else if (derivation.input(target.spots[slot], instead).value() instanceof Value.Placeholder spelled) {
                 speaker.tell(target.peer, tables.binding.local(spelled));
                 return tables.binding.local(spelled);

@@ -51,9 +51,10 @@ final class Translation {
     /** One of the columns that say which row this is. */
     Result identity(int column) {
         identities = identities != null ? identities : new Result[target.formulas.length];
-        return identities[column] != null
-                ? identities[column]
-                : (identities[column] = of(target.formulas[column], Map.of()));
+        if (identities[column] == null) {
+            identities[column] = of(target.formulas[column], Map.of());
+        }
+        return identities[column];
     }
 
     /** A short cut: the term reads one cell, whose only value has come from the target column. */

@@ -105,6 +105,7 @@ public final class Rule {
     }
 
     /** The foreign key that leads from the one's row to the other's, or null. */
+    @SuppressWarnings("ReferenceEquality") // A mapping may have the same atom twice.
     public static Table.@Nullable ForeignKey reference(Atom child, Atom parent) {
         for (Table.ForeignKey key :
                 child == parent ? List.<Table.ForeignKey>of() : child.table().foreignKeys()) {
@@ -327,6 +328,7 @@ public final class Rule {
                 .contains(variable);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A mapping may have the same atom twice.
     public Target targetOf(Atom atom) {
         int position = 0;
         while (targets.get(position).atom != atom) {
@@ -349,5 +351,10 @@ public final class Rule {
         return target.atom.table().key().stream()
                 .map(column -> Atoms.term(target.atom, column))
                 .allMatch(term -> term != null && key.contains(term));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A mapping may have the same atom twice.
+    boolean isOwner(Atom atom, int variable) {
+        return owner(variable) == atom;
     }
 }

@@ -150,7 +150,7 @@ public final class Target {
                                 .reduce(0, Math::max)];
         atom.terms().forEach(term -> formulas[term.column()] = formula(term));
         identity = Rule.keyOf(atom).stream()
-                .filter(slot -> !rule.bound.contains(slot) && !rule.naming(slot).isEmpty() && rule.owner(slot) == atom)
+                .filter(slot -> !rule.bound.contains(slot) && !rule.naming(slot).isEmpty() && rule.isOwner(atom, slot))
                 .map(rule::naming)
                 .findFirst()
                 .orElse(atom.table().key())
@@ -375,11 +375,12 @@ public final class Target {
                     .filter(a -> other.roles[a] == Role.TWIN)
                     .map(other.body::get)
                     .toList();
-            boolean isChild =
-                    twins.stream().anyMatch(twin -> twin.table() != read.table() && refers(read.table(), twin.table()));
-            boolean isSame = twins.stream()
+            boolean isChild = twins.stream()
                     .anyMatch(twin ->
-                            twin.table() == read.table() && constants(twin).equals(constants(read)));
+                            !twin.table().name().equals(read.table().name()) && refers(read.table(), twin.table()));
+            boolean isSame = twins.stream()
+                    .anyMatch(twin -> twin.table().name().equals(read.table().name())
+                            && constants(twin).equals(constants(read)));
             if (isChild
                     || (!isSame
                             && !other.gathers

@@ -1,0 +1,72 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** What a row tells other peers without a mapping: the guards that are open, and what its placeholders stand for. */
+final class Announcements {
+    private final Speaker speaker;
+    private final Plan plan;
+    private final Tables tables;
+    private final Rel rel;
+    private final List<Value> key;
+    private final Tau txn;
+
+    Announcements(Speaker speaker) {
+        this.speaker = speaker;
+        plan = speaker.plan;
+        tables = speaker.tables;
+        rel = speaker.rel;
+        key = speaker.key;
+        txn = speaker.txn;
+    }
+
+    /** Tells a guarded mapping's target of each subject for which the guard is open. */
+    void scout(Image row) {
+        for (Rules.Scout scout : speaker.rules.scouts(rel, key)) {
+            Value subject = row.values()[scout.column()];
+            if (scout.parent() != null) {
+                List<Image> parents = tables.find(scout.parent().byKey, List.of(subject));
+                subject = parents.isEmpty() ? Value.NULL : parents.getFirst().values()[scout.nameColumn()];
+            }
+            if (!(subject instanceof Value.Null)) {
+                List<Value> tag = List.of(new Value.Int(plan.tag(subject)));
+                Claim open = new Claim(
+                        Binding.BIRTH,
+                        Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
+                        List.of(),
+                        Tau.NONE,
+                        1,
+                        0,
+                        Tau.NONE,
+                        new Cell[1]);
+                speaker.give(new Given(scout.peer(), Plan.SCOUT, tag, tag, 0, speaker.source(0), open));
+            }
+        }
+    }
+
+    /** Placeholders travel as they are spelled. What they stand for follows to each neighbour that was ever shown one. */
+    void tellBindings() {
+        for (int i = 0; i < speaker.told().size(); i++) {
+            Said.Told one = speaker.told().get(i);
+            if (rel.naming != null && txn.isOld()) {
+                tables.binding.spellings(one.placeholder()).stream()
+                        .filter(Unknown.SHARED::is)
+                        .forEach(old -> speaker.tell(one.peer(), old));
+            }
+            int place = Route.place(plan.atlas.idOfBindings(one.peer()), Binding.OFFER);
+            List<Cell> offers = rel
+                    .authors
+                    .front(tables.world.about(one.placeholder(), () -> tables.binding.offers(one.placeholder())))
+                    .stream()
+                    .filter(offer -> !offer.route().wasIn(place))
+                    .map(offer -> offer.by(offer.route().plus(place), offer.taint()))
+                    .toList();
+            if (!offers.isEmpty()) {
+                speaker.bind(one.peer(), one.placeholder(), Binding.OFFER, Cell.chain(offers), 0);
+                offers.forEach(offer -> speaker.tell(one.peer(), offer.value()));
+            }
+        }
+    }
+}

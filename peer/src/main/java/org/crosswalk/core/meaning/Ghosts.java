@@ -1,0 +1,117 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the mappings of a row that has left. */
+final class Ghosts {
+    private final Speaker speaker;
+    private final Plan plan;
+    private final Tables tables;
+    private final Rel rel;
+    private final boolean isLocal;
+
+    Ghosts(Speaker speaker) {
+        this.speaker = speaker;
+        plan = speaker.plan;
+        tables = speaker.tables;
+        rel = speaker.rel;
+        isLocal = speaker.isLocal;
+    }
+
+    /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
+    void speak(Tables now, Image ghost) {
+        Life life = ghost.life();
+        Tables then = tables.before(life.left);
+        boolean isLate = readCells(ghost)
+                .map(List::getFirst)
+                .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
+        Image asThen = then.resolved(
+                life.isDeleted && then.current(ghost) instanceof Image last ? ghost.withEntriesOf(last) : ghost);
+        boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
+        List<Join> joins = new ArrayList<>(speaker.rules.joins(asThen, isLocal, then));
+        speaker.rules.joinsOfGhosts(rel, isLocal).stream()
+                .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
+                .forEach(joins::add);
+        joins.forEach(join -> recall(now, then, isLate ? now : then, join, asThen, life));
+        // A hidden row may be moved at its source. The corrections of the parents that it had stay at home all the
+        // same.
+        if (life.isHidden
+                && then.current(ghost) instanceof Image last
+                && !Arrays.equals(last.values(), asThen.values())) {
+            speaker.rules.joins(last, isLocal, then).forEach(join -> recall(now, then, then, join, last, life));
+        }
+    }
+
+    private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {
+        for (Match match : !join.rule.deduces && (plan.atlas.isCyclic(join.rule) || speaker.isErasing)
+                ? Match.all(join, row, then, spare)
+                : List.<Match>of()) {
+            for (Target target : join.rule.targets) {
+                if (target.recalls(join.start)
+                        && (row.life() == ghost || target.roles[join.start] != Target.Role.TWIN)
+                        && !match.isBroken()
+                        && updated(now, then, match, target, ghost) instanceof Match updated) {
+                    Claimant.give(speaker, then, target, updated, ghost);
+                }
+            }
+        }
+    }
+
+    private Stream<List<Cell>> readCells(Image row) {
+        return IntStream.range(0, rel.width)
+                .filter(column -> rel.isRead[column])
+                .mapToObj(row.cells()::get);
+    }
+
+    /** Own guards are read as they are now. Other rows only lose what has been undone. */
+    private @Nullable Match updated(Tables now, Tables then, Match match, Target target, Life ghost) {
+        int start = match.join().start;
+        Image[] rows = match.rows().clone();
+        for (int atom = 0; atom < rows.length; atom++) {
+            Image current = atom == start ? null : now.current(rows[atom]);
+            if (target.isGuard[atom]
+                    && rows[atom].own() != null
+                    && (current == null
+                            || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
+                return null;
+            } else if (current != null) {
+                rows[atom] = then.resolved(lessUndone(rows[atom], current));
+            }
+        }
+        return match.seenAs(rows);
+    }
+
+    private static Image lessUndone(Image frozen, Image current) {
+        List<List<Cell>> cells = new ArrayList<>(frozen.cells());
+        Value[] values = frozen.values().clone();
+        for (int c = 0; c < values.length; c++) {
+            List<Cell> present = current.cells().get(c);
+            List<Cell> standing = new ArrayList<>(cells.get(c));
+            if (standing.removeIf(cell -> cell.isCorrection()
+                    && present.stream()
+                            .noneMatch(other -> other.age().isAtLeast(cell.age()) && !other.route().isCopy))) {
+                Tau undone = frozen.winner(c).age();
+                present.stream()
+                        .filter(cell -> cell.isCorrection() && cell.age().isBefore(undone) && !standing.contains(cell))
+                        .toList()
+                        .forEach(standing::add);
+                standing.sort(frozen.rel()::compareStrength);
+                cells.set(
+                        c,
+                        standing.isEmpty()
+                                ? List.of(frozen.support().support().with(Value.NULL, Cell.Kind.NULL))
+                                : standing);
+                values[c] = cells.get(c).getFirst().value();
+            }
+        }
+        return new Image(frozen.rel(), frozen.parts(), frozen.witnesses(), cells, values);
+    }
+}

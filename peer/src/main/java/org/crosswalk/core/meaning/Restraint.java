@@ -1,0 +1,146 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.value.Tau;
+
+/** Holds back what a speaker wants to say, so that each transaction comes to rest and no deductions support each other. */
+final class Restraint {
+    private final Speaker speaker;
+    private final Plan plan;
+    private final Rel rel;
+    /** An item that takes back claims more often than this in one transaction stays as it is, and reports a stopped chase. */
+    private static final int MOST_FLIPS = 8;
+
+    Restraint(Speaker speaker) {
+        this.speaker = speaker;
+        plan = speaker.plan;
+        rel = speaker.rel;
+    }
+
+    Said apply(Said wanted, Said last, int round, Doubt doubt) {
+        if (round >= plan.atlas.lastRound) {
+            return withholding(wanted, last.claims(), last.erasures(), last.flips());
+        } else if (last.withheld() != 0 && last.flips() == 0 && fingerprint(wanted) == last.withheld()) {
+            return last;
+        }
+        int lag = rel.isBindings ? doubt.asLag() : plan.atlas.recurses() ? lag(last, round) : 0;
+        if (lag == 0) {
+            return bounded(wanted, last);
+        }
+        Said said = bounded(paced(wanted, last, round, lag), last);
+        return new Said(
+                said.claims(),
+                said.earlier(),
+                said.erasures(),
+                said.told(),
+                said.stoppedAt(),
+                said.flips(),
+                said.withheld(),
+                lag);
+    }
+
+    /** What rested on a deduction that is taken back now, and is deeper by n, is gone in n rounds. */
+    private int lag(Said last, int round) {
+        int lag = last.lag();
+        for (Given was : last.claims()) {
+            if (isDeduced(was) && !(speaker.deduction(was) instanceof Given is && !isDeeper(is, was))) {
+                lag = Math.max(lag, Tau.ROUNDS + round - was.claim().depth());
+            }
+        }
+        return lag;
+    }
+
+    /** A new or deeper deduction waits until it cannot rest on one that was taken back. So no rows are left supporting each other. */
+    private Said paced(Said wanted, Said last, int round, int lag) {
+        Map<Object, Given> standing = new HashMap<>();
+        last.claims().stream().filter(Restraint::isDeduced).forEach(was -> standing.put(Deduction.fact(was), was));
+        List<Given> ripe = new ArrayList<>();
+        for (Given given : wanted.claims()) {
+            int due = Math.min(lag - Tau.ROUNDS + given.claim().depth(), plan.atlas.lastRound);
+            if (due <= round
+                    || !isDeduced(given)
+                    || (standing.get(Deduction.fact(given)) instanceof Given was && !isDeeper(given, was))) {
+                ripe.add(given);
+            } else {
+                speaker.alarm = speaker.alarm == 0 ? due : Math.min(speaker.alarm, due);
+            }
+        }
+        return new Said(ripe, wanted.earlier(), wanted.erasures(), wanted.told(), wanted.stoppedAt(), 0, 0);
+    }
+
+    private static boolean isDeduced(Given given) {
+        return given.claim().is(Claim.DEDUCED);
+    }
+
+    private boolean canFlip(Given given) {
+        return plan.atlas.canFlip(given.head());
+    }
+
+    private Said bounded(Said wanted, Said last) {
+        if ((last.claims().isEmpty() && last.flips() < MOST_FLIPS)
+                || wanted.claims().equals(last.claims())) {
+            return flipped(wanted, last.flips());
+        }
+        Map<Object, Given> next = new HashMap<>();
+        wanted.claims().forEach(given -> next.put(Speaker.place(given), given));
+        if (last.flips() < MOST_FLIPS) {
+            boolean takesBack = last.claims().stream()
+                    .anyMatch(was -> canFlip(was)
+                            && !(next.get(Speaker.place(was)) instanceof Given is
+                                    && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
+            return flipped(wanted, last.flips() + (takesBack ? 1 : 0));
+        }
+        // From here on its claims can only deepen or end.
+        List<Given> kept = last.claims().stream()
+                .filter(was -> canFlip(was) && next.containsKey(Speaker.place(was)))
+                .map(was -> next.get(Speaker.place(was)) instanceof Given is && isDeeper(is, was) ? is : was)
+                .distinct()
+                .toList();
+        kept = Speaker.both(
+                wanted.claims().stream().filter(given -> !canFlip(given)).toList(), kept);
+        return withholding(wanted, kept, wanted.erasures(), last.flips());
+    }
+
+    static boolean isDeeper(Given one, Given other) {
+        return one.claim().depth() > other.claim().depth();
+    }
+
+    /** It stays so until what it would say changes in a later transaction. */
+    private Said withholding(Said wanted, List<Given> kept, List<Given> passed, int flips) {
+        if (kept.equals(wanted.claims())) {
+            return new Said(kept, wanted.earlier(), passed, speaker.told(), wanted.stoppedAt(), flips, 0);
+        }
+        int mapping = wanted.claims().stream()
+                .mapToInt(given -> given.head() / Plan.HEADS - 1)
+                .reduce(0, Math::max);
+        return new Said(
+                kept,
+                wanted.earlier(),
+                passed,
+                wanted.told(),
+                mapping,
+                flips,
+                fingerprint(speaker.wanted(kept, wanted.earlier())));
+    }
+
+    private static Said flipped(Said said, int flips) {
+        return flips == 0
+                ? said
+                : new Said(said.claims(), said.earlier(), said.erasures(), said.told(), said.stoppedAt(), flips, 0);
+    }
+
+    private static int fingerprint(Said said) {
+        return said.claims().hashCode() | 1;
+    }
+
+    private static boolean bindsAlike(Given one, Given other) {
+        return one.head() == Plan.SCOUT
+                && one.subject().isEmpty()
+                && one.claim().cell(Binding.FOUND) instanceof Cell is
+                && other.claim().cell(Binding.FOUND) instanceof Cell was
+                && is.value().equals(was.value());
+    }
+}
