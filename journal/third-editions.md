@@ -54,6 +54,7 @@ of 2,971 rows took 3.0 s, and a new rank 1.9 s. The prototype's way was not run 
 | seeds 2100 to 2129 | 28. One named an unknown laptop `peer_4`. The other changed a filter after a peer had been kept. The judge lets that peer hear of such a change, which is the likely cause, so none is drawn there any more |
 | seeds 2160 to 2219 | 59. In seed 2207 a ghost's late patch is missing, which is not diagnosed |
 | seeds 3000 to 3029 | 29. Seed 3015 lists one hold more, which is not diagnosed |
+| seeds 4000 to 4059, the final code | 59. Seed 4033 differs in a row that has left, which is not diagnosed |
 
 Of seeds 2160 to 2219, one of 144 changes that should change no table did, where the prototype had 10 of 1,110. A renamed mapping is now the same version, so none of the 48 renamings could.
 
