@@ -56,6 +56,17 @@ The prototype's plan was that the peer sends its neighbours its rewrites too. Wi
 So a message with one names the open waves that may have caused it, the repair waits for those, and so does all that it causes further on. That is more than it needs, and costs a wait only when a late edit has crossed a recovery.
 The first test of this passed without the cure, because a correction lives on in its ghost. It takes a row that a later transaction has let through.
 
+## Under faults
+`crosswalk-lab faults --virtual 12 --seed S --peers 6 --seconds 40`, on three successive builds with this repair: 70 of 72 seeds passed with `--tangled`, and 58 of 60 without. None lost anything.
+Any change of timing gives a seed another run, so the numbers name cases only for those builds.
+
+| seed | what happened | cause |
+|---|---|---|
+| 720, plain | sheets that had shown vanished for 53 ms | An origin's waiting waves were freed in two steps. In between a course stood twice under its code, so later transactions were held |
+| 728, tangled | a sheet showed at a neighbour after 10.2 s | Its origin could not seal, though it had its deposits. That two time-outs added up is inferred from the faults |
+| 1005, plain | 10.7 s | It looks the same, and was not traced |
+| 713, tangled | 10.4 s | It was held for a dead third campus. Not traced |
+
 ## Open
 - The recovering peer still checks all its constraints in one turn: 2 s for 300,000 rows. It answers 503 until then anyway.
 - A repair that really changes much, as after the loss of many transactions, is still one step at each neighbour.
