@@ -6,7 +6,7 @@
 |---|---|
 | Give a binding a depth, and count it in each match | Not built. Every reader of a placeholder would carry it, and a loss would count up to 940 |
 | List in each claim the bindings that it rests on | Not built. The prototype had tried premises for deductions, and a delete of one of 8 edges had not ended after 20 s |
-| **Doubt a binding for 12 rounds when it loses a reason** | Chosen. Both seeds are equal to the textbook chase, and so are 250 from seed 6000 |
+| **Doubt a binding for 12 rounds when it loses a reason** | Chosen. Both seeds are equal to the textbook chase, and so are 1,000 fresh ones, 250 for each of four sets of options |
 
 Noticing the loss took three tries. Comparing with the end of the last transaction missed a reason that came and went within one. Counting supports missed it too, since the merge adds supports in the round in which the true one goes. Now the age of the oldest reason is watched as well.
 

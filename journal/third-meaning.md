@@ -29,7 +29,7 @@ The switches that brought these faults back are gone. `crosswalk-lab flat` still
 
 | family | rule | what we did not take |
 |---|---|---|
-| Deleting a copy changed a value at the origin (7 of 200 seeds on the ring) | A deleted copy leaves the values of its last moment in rows that were entered elsewhere | Letting those values follow their sources. That is closer to "the loser shows", but the judge of properties cannot see through a hidden row, and objected in 6 more of 2,200 seeds |
+| Deleting a copy changed a value at the origin (7 of 200 seeds on the ring) | A deleted copy leaves the values of its last moment in rows that were entered elsewhere | Letting others' values follow their sources. That is closer to "the loser shows", but the judge of properties cannot see through a hidden row. It objected in 12 of 800 seeds on four networks, against 7 |
 | A ghost's correction was invisible under a held end | It counts wherever its row shows | Telling by the sender's feed whether the row is only kept by a hold. No source may reach the meaning |
 | A grade vanished while a relay's scale lacked its letter | A reference without a parent is read as the last that had one | Falling back on a losing value. An update leaves no loser |
 | A 41st exam did not bring back its deleted course | A row that has been deleted hears of all later members | Letting children bring back their parent, which misses rows without a foreign key. Hearing of every member always, which is two more row writes for each exam |
@@ -42,9 +42,11 @@ The switches that brought these faults back are gone. `crosswalk-lab flat` still
 
 **A fault that we brought in.** Moving rows made more tables run their local rules. That woke a rule which gave a parent to a placeholder that had already lost to a real letter: 299 extra scale rows among 200,000 on 24 processes. `count` did not show it. We first suspected replay, since it seemed to depend on timing. A log of one exam's steps showed in a minute that it did not.
 
+**Two more, which the judges found.** Keeping a value "if it was still sent in a later transaction" made a speaker's word depend on whether anything woke it, and 2.3% of the simulator's seeds differed from the sequential run. Sending on a copy of a copy let an undone correction go round a ring for good.
+
 ## What is open
 
-- `properties` still fails about one seed in 300. Nearly all need a copy that is deleted, its key used again, and a second delete. An older value then shows, which the contract allows and the judge does not.
+- `properties --seeds 182 --seed 90000 lab/networks` fails 7 of 2,002 seeds, five of them on surrogates. Of the four shrunk cases that we read, three delete a copy and then use its key again. In one, a corrected title leaves its origin when the exam that carried it is taken by another course. The prototype failed 19 of 2,200 other seeds.
 - A placeholder parent that has been copied to a laptop is kept by that laptop's own while it is away.
 - Home's correction of a host's own exam leaves with home's own guard. The same rule takes back a mark whose approval is withdrawn, and no mapping tells the two apart.
 - A parent that has lost its support is still joined. So a row that takes a value from it stays beyond a relay that holds its delete. Ending that for mappings without a cycle lost the grades of three scenarios.
