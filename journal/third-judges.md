@@ -11,8 +11,8 @@ The simulator could not simply be switched over. Half of its checkers read the s
 
 | option | result |
 |---|---|
-| A second reference model, for the new meaning | Not built. The meaning is some 10,000 lines, and the last model had to change with each fix of the engine. It found faults of replay, and seldom of the meaning that it was copied from |
-| Only `serial` | It found none of the faults below but one, since its networks have no mappings within a peer, no failing casts and no marks |
+| A second reference model, for the new meaning | Not built. The meaning is some 10,000 lines, and such a model has to change with each of its fixes |
+| Only `serial` | It cannot find most of the faults below, since its networks have no mappings within a peer, no failing casts and no marks |
 | **The simulator, with a sequential run in the model's place** | Kept. About 3% of fresh seeds failed at once, for a dozen causes |
 
 A core gives the simulator three things, through `Insides`: its log, the transactions on a disk, and its own checkers. All that reads the second core is in `lab.simulation.second`.
@@ -31,7 +31,7 @@ Three cores of a busy machine, single runs.
 | | seeds a second |
 |---|---|
 | Running the logs anew at each quiet phase, of which a case has ten. That was 70% of the time | 1.6 |
-| Going on from the last quiet phase, unless the log's beginning has changed | about 2.5 |
+| Going on from the last quiet phase, unless the log's beginning has changed (the time includes shrinking) | about 2.5 |
 | Also giving up at 30 million loop turns in place of 200 million, in a warm JVM | 12.5 |
 
 A wrong guess: that the brute-force run would be what costs. Once it was incremental it took 15%. Half of the time went to the engines of one seed in a hundred, with invented keys on a cycle.
@@ -72,4 +72,18 @@ It differs from the prototype's admission on purpose in two ways, and both found
 | A recovery that never ends, under a clock that is a year back | one seed | two restores |
 | Over 30 million loop turns | 1.5% | |
 
-Only one of these lies in replay, which is what `serial` was made to judge. Most were found by checkers that know nothing of any core.
+Few of these are differences from the sequential run, which is what `serial` was made to judge. Most were found by checkers that know nothing of any core.
+The shares are rough, since not every seed was shrunk. The shrunk cases are in `lab/cases/third-core`.
+
+| commit | seeds | wrong | over 30 million loop turns |
+|---|---|---|---|
+| the prototype, after its first tidying | 2,000 | 53 | 31 |
+| with a fault in what ghosts send, which the sequential run found within minutes | 2,000 | 61 | 21 |
+| 6d9b9000 | 6,000 | 53 | 87 |
+
+## What the judges missed themselves
+
+- `count` compared four of a campus's six tables, and so missed extra placeholder parents in the grade scales, which grading week on real processes showed. It now takes its tables from the schema.
+  Its exit code had also forgotten a difference after the load.
+- The oracle first counted matches that replace each other in one round, although nothing is sent for those. They are now netted before anything is held.
+- It copies two more rules that admission gained: under `strict_order` a row is held with the transaction that entered it, and an own update waits with the own insert of its row. Both follow promise 2.
