@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosswalk.network.Network;
+import org.jspecify.annotations.Nullable;
 
 /** Work whose cost must not grow with what has come before it. Unless a case says otherwise, all exams are of the course 1. */
 enum FlatCase {
@@ -230,13 +231,13 @@ enum FlatCase {
     private static final int FEW = 5;
 
     @SuppressWarnings("ImmutableEnumChecker") // Each makes a new network, and has no state.
-    private final Supplier<Network> network;
+    private final @Nullable Supplier<Network> network;
 
     FlatCase() {
         this(null);
     }
 
-    FlatCase(Supplier<Network> network) {
+    FlatCase(@Nullable Supplier<Network> network) {
         this.network = network;
     }
 

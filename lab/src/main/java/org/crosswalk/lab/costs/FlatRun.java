@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -131,7 +132,7 @@ final class FlatRun {
     }
 
     private Table table(String peer, String name) {
-        return network.peer(peer).tables().get(name);
+        return Objects.requireNonNull(network.peer(peer).tables().get(name), name);
     }
 
     private static List<Value> key(int... values) {

@@ -1,5 +1,5 @@
 /** Counts what engines read, write and send, on stores in memory and links without delay. */
-@NullUnmarked
+@NullMarked
 package org.crosswalk.lab.costs;
 
-import org.jspecify.annotations.NullUnmarked;
+import org.jspecify.annotations.NullMarked;

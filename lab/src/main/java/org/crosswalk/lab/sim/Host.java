@@ -29,7 +29,6 @@ public final class Host {
     private final byte[] peerKey = new byte[32];
     private final Schedule schedule;
     private final Timing timing;
-    private final Observer observer;
     private final Map<String, Link> links = new TreeMap<>();
     private CoreKind core = CoreKind.chosen();
     private Network network;
@@ -56,7 +55,6 @@ public final class Host {
         this.networkKey = networkKey;
         this.schedule = schedule;
         this.timing = timing;
-        this.observer = observer;
         this.reader = new Reader(network.peer(name), observer);
         schedule.random().nextBytes(peerKey);
     }
