@@ -2,7 +2,34 @@
 
 One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug.
 
-## The core
+## The third core
+
+| page | about |
+|---|---|
+| [third-core](third-core.md) | why there is a third core, and the designs that lost, with their commits |
+| [two-cores-side-by-side](two-cores-side-by-side.md) | how it lands beside the second |
+| [third-meaning](third-meaning.md) | transactions one at a time, with ghosts and returns |
+| [third-corrected-keys](third-corrected-keys.md) | a correction of what is a key only at home |
+| [third-equalities](third-equalities.md) | an equality that supports itself |
+| [third-stamps](third-stamps.md) | stamps, births and points of time |
+| [third-replay](third-replay.md) | the sequential result in any order of arrival |
+| [third-pacing](third-pacing.md) | what speculation costs on a cycle |
+| [third-large-work](third-large-work.md) | large transactions and fan-outs |
+| [third-slow-or-absent](third-slow-or-absent.md) | the collapse under overload, and its cure |
+| [third-pages](third-pages.md) | what an outage costs, and how a seal finds its way |
+| [third-holds](third-holds.md) | deciding what a constraint holds |
+| [third-states-of-a-wave](third-states-of-a-wave.md) | a transaction's states at a peer |
+| [third-new-subjects](third-new-subjects.md) | who waits, without telling everybody of every student |
+| [third-deposits](third-deposits.md) | two copies of a log, and telling a disk's histories apart |
+| [third-repair](third-repair.md) | lost and old disks |
+| [third-secrets](third-secrets.md) | ciphers and keyed hashes |
+| [third-editions](third-editions.md) | one program for all definitions |
+| [third-line-of-editions](third-line-of-editions.md) | where those definitions are kept |
+| [third-upgrade](third-upgrade.md) | translating the logs of earlier formats |
+| [third-judges](third-judges.md) | the simulator, the sequential run and the oracle of holds |
+| [a-host-for-300-peers](a-host-for-300-peers.md) | the tick, the copy for SQL and the hubs' heaps |
+
+## The second core
 
 | page | about |
 |---|---|
@@ -37,6 +64,9 @@ These decisions still stand. Most of their figures were taken with the first cor
 | [shell-and-import](shell-and-import.md) | transactions in the shell, and imports |
 | [console-across-peers](console-across-peers.md) | provenance in the browser |
 | [credentials](credentials.md) | revoking and renewing |
+| [around-the-core](around-the-core.md) | files, sheets, paths and clients |
+| [changes-that-take-rows-back](changes-that-take-rows-back.md) | which changes need `--drop-rows` |
+| [postgres-schemas](postgres-schemas.md) | reading what `pg_dump` writes |
 | [store-options](store-options.md) | RocksDB's options |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [simulator](simulator.md) | the simulator and its judge |

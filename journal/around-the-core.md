@@ -12,8 +12,10 @@ Each was found by a tester's script. None was fixed in the core.
 | RocksDB could not open a path with a character beyond U+FFFF | `NativePath` opens the folder and gives RocksDB `/proc/self/fd/N`. Other systems get a refusal that says why | No Java string comes out of JNI's modified UTF-8 as four bytes. A link in the temporary folder would be cleaned away under a peer that runs for weeks |
 | An `api` host with an underscore | `check` refuses what `java.net.URI` takes for no host. A definition in force still loads, and `link` may have one | Supporting it means another HTTP client than the JDK's |
 | A half close, a whole address as target, HTTP/1.0 with keep-alive | All are served | A half close looks like a client that has gone, so it still ends a change stream |
-| A date beside a text with an offset | The offset is dropped where the other side is a date | Casting the text to a date, as PostgreSQL does, would make 4 March equal to its noon, which it is not today |
+| A date beside a text with an offset | The text is cast to a date, as in PostgreSQL and as the manual had always said | The first cure only dropped the offset, to keep 4 March unequal to its noon. It added a rule in four places, and a black-box test found at once that only midnight matched |
 | An old export, after a fill in a foreign key of several columns | `Upserts` asks what the placeholder stands for now | Sending the whole foreign key would enter its other columns as the peer's own values. A client of the API that sends a part of such a key is still refused |
+
+Allowing exponents brought a silent misread of its own: `1.250E+00` was 1250 in a file with decimal commas. The generated variants missed it, and a black-box test found it. A number with an exponent now has no thousands.
 
 **Sheets as people save them.** Two small sheets were written again in 122 ways, and imported. No number, date or row was misread in silence. A no-break space inside a name is kept, as it
 should be in a user's text. A further column, a row of units or totals, and dates that read both ways are refused with their line and cause.

@@ -18,6 +18,7 @@ matters, so it numbers them 1, 3, 5 and tries 0 to 6, NULL and a placeholder. It
 Nor does it see that two new mappings with `g < 5` and `g >= 5` make one old one.
 
 A key must stay the same expression, since corrections stay with the old key. Another column may be computed anew if it reads all that it read, so a new scale passes.
+That was too little: `CASE WHEN g > 8 THEN g END` reads the grade, and takes most grades away. So a new formula may also have no NULL in it, and read no further column that may be NULL.
 
 **Left out on purpose.** A new constraint hides rows, but lists their transactions as held. A new rank hides a value, which `why` still shows.
 Granting `accept_deletes` anew carries out deletes that somebody has entered.
