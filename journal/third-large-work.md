@@ -33,4 +33,4 @@ No part is large enough for slicing it alone to help.
 | A coroutine on a branch of the store, with a stamp that is drawn ahead, as in the second core | It looks right, and is not built. The branch needs a `Replay` and a trial of its own. It must begin again if a row that it has read is written, and also if one is shown or held, which writes no row |
 
 **A wrong guess.** A commit that was never answered in `chase` looked like a long turn. But that run is in virtual time, in which a turn takes none. One wave could fill the origin's whole window of open changes, and then no commit was taken. `TurnsTest` shows that with a wide fan-out.
-A wave now counts for half of the window at most. The generator of `chase` has changed since, so that seed itself proves nothing any more.
+The largest wave now counts for half of the window at most. At first every wave did, which let an origin run further ahead of a busy neighbour than `OverloadTest` allows. The generator of `chase` has changed since, so that seed itself proves nothing any more.

@@ -2,6 +2,7 @@ package org.crosswalk.core.delivery;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,8 +31,10 @@ public final class Outboxes {
 
     private final int self;
     private final boolean isLaptop;
-    /** So one large wave cannot keep all other commits waiting. */
+    /** The largest own wave counts for no more, so that it cannot keep all other commits waiting. The others count in full. */
     private final int mostOfOneWave;
+
+    private final Set<Debt> largeWaves = new HashSet<>();
 
     private final Batch batch;
     private final Meta meta;
@@ -93,7 +96,8 @@ public final class Outboxes {
 
     /** How many changes of own transactions are under way on links that are waited for. Commits wait while it is high. */
     public int ownWeight() {
-        return ownWeight;
+        int largest = largeWaves.stream().mapToInt(Debt::openWeight).max().orElse(mostOfOneWave);
+        return ownWeight - (largest - mostOfOneWave);
     }
 
     /** Work for this debt begins, and keeps it open until {@link #finish}. */
@@ -267,10 +271,14 @@ public final class Outboxes {
             sealer.opened(debt.wave);
         }
         debt.open += more;
-        int before = debt.openWeight;
         debt.openWeight += more * weight;
         if (debt.isRootOf(self)) {
-            ownWeight += Math.min(debt.openWeight, mostOfOneWave) - Math.min(before, mostOfOneWave);
+            ownWeight += more * weight;
+            if (debt.openWeight > mostOfOneWave) {
+                largeWaves.add(debt);
+            } else {
+                largeWaves.remove(debt);
+            }
         }
         if (debt.open == 0) {
             answers.review(debt);
