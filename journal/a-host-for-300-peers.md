@@ -31,7 +31,21 @@ The four were made together, so **what each gains by itself is not known here**.
 Both are void. The shorter tick buys latency with processor time. A further run of the second build, beside 100 more peers of another test, was late by 54 s and drained by itself.
 Its check found 10,293 rows too many, which no small judge had seen: a change of the meaning had left placeholder parents in a table that `count` did not compare.
 
-[Performance](../docs/performance.md#the-third-core) has the runs on a quiet machine.
+[Performance](../docs/performance.md#the-third-core) has three valid runs on a quiet machine.
+
+## Against the prototype, in turn
+`week --peers 300 --rows 500000 --rate 5000 --seconds 60`, on another machine with 32 cores. 8a2fa4c4 is the prototype's core in the released host. 516e80b3 has these changes, and all that was mended in the core. Every run ended with 0 differences.
+
+| seed | 7101 | 7102 | 7103 |
+|---|---|---|---|
+| slowest from when due, 8a2fa4c4 | 18.7 s | one delete was never named | 9.2 s |
+| slowest from when due, 516e80b3 | **39.9 s** | **30.7 s** | **11.1 s** |
+| µs for a derived row, 8a2fa4c4 | 960 | 925 | 923 |
+| µs for a derived row, 516e80b3 | 1,173 | 1,199 | 1,048 |
+| seconds that the cores waited for their host, in each run | 182, 184 | 46, 42 | 21, 2 |
+
+**Here the newer build is worse in every pair**, and costs 14 to 30% more for a row. I had expected a gain. The delay is in the acknowledgements. My guess is that a load of 20 s leaves the peers cold, and that the shorter tick and the hubs' compilers
+then take cores that are not there, while the new back-pressure holds commits back. That is not tested. The next step is to compare the tick and the hubs' options each by itself.
 
 ## The cost
 A first query after a quiet minute may wait for up to 16,384 rows to be written, where it was 4,096. A peer keeps twice as many unwritten rows in its heap. A hub takes 512 MiB from its start.
