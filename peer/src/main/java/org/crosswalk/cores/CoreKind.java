@@ -36,7 +36,7 @@ public enum CoreKind {
 
     /** The one that the environment names, which every peer that {@code up} starts inherits. */
     public static CoreKind chosen() {
-        String name = System.getenv().getOrDefault(VARIABLE, "second");
+        String name = System.getenv().getOrDefault(VARIABLE, "third");
         return switch (name.toLowerCase(Locale.ROOT)) {
             case "second" -> SECOND;
             case "third" -> THIRD;
