@@ -2,9 +2,9 @@ package org.crosswalk.cores;
 
 import java.util.Locale;
 import java.util.function.Function;
-import org.crosswalk.completion.Limits;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.engine.Coroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
@@ -58,14 +58,9 @@ public enum CoreKind {
     public Engine open(
             Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
         return switch (this) {
-            case SECOND -> new SecondEngine(network, identity, store, limits, coroutines);
-            case THIRD ->
-                new ThirdEngine(
-                        network,
-                        identity,
-                        store,
-                        new org.crosswalk.core.storage.Limits(
-                                limits.unsealedRows(), limits.untakenBytes(), limits.rowsPerSlice()));
+            case SECOND ->
+                new SecondEngine(network, identity, store, org.crosswalk.completion.Limits.USUAL, coroutines);
+            case THIRD -> new ThirdEngine(network, identity, store, limits);
         };
     }
 

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * Mappings that can feed a value they made back into making another, so that the chase may have to be stopped.
  *
- * @param column where the first mapping puts what it makes, or the one that it drops, as {@code peer.table.column}
+ * @param column where the first mapping puts what it makes, as {@code peer.table.column}
  * @param mappings their names, in the order in which the value passes them
  */
 public record Cycle(Kind kind, String column, List<String> mappings) {
@@ -13,8 +13,7 @@ public record Cycle(Kind kind, String column, List<String> mappings) {
     public enum Kind {
         COMPUTES_KEY,
         INVENTS,
-        COMPUTES_VALUE,
-        DROPS_KEY
+        COMPUTES_VALUE
     }
 
     @Override
@@ -23,7 +22,6 @@ public record Cycle(Kind kind, String column, List<String> mappings) {
             case COMPUTES_KEY -> "computes the key column ";
             case INVENTS -> "invents ";
             case COMPUTES_VALUE -> "computes ";
-            case DROPS_KEY -> "drops the key column ";
         };
         return verb + column + ": " + String.join(" -> ", mappings);
     }

@@ -1,6 +1,5 @@
 package org.crosswalk.definition;
 
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +13,6 @@ import java.util.Set;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Translation;
 import org.crosswalk.value.Expression;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +40,7 @@ public final class Cycles {
     /** The shortest such cycle through each mapping that makes a value, the riskiest first and each only once. */
     public static List<Cycle> of(Network network) {
         Cycles graph = new Cycles();
-        ListMultimap<String, Translation> translations = Translation.onCycles(new Catalogue(network));
-        List<List<Flow>> flows = network.mappings().stream()
-                .map(mapping -> graph.add(mapping, translations.get(mapping.name())))
-                .toList();
+        List<List<Flow>> flows = network.mappings().stream().map(graph::add).toList();
         Comparator<Cycle> riskiest = Comparator.comparing(Cycle::kind)
                 .thenComparingInt(cycle -> cycle.mappings().size());
         Set<Set<String>> named = new HashSet<>();
@@ -57,7 +51,7 @@ public final class Cycles {
                 .toList();
     }
 
-    private List<Flow> add(Mapping mapping, List<Translation> translations) {
+    private List<Flow> add(Mapping mapping) {
         Map<Integer, Set<Column>> sources = new HashMap<>();
         for (Mapping.Atom atom : mapping.body()) {
             for (Mapping.Term term : atom.terms()) {
@@ -84,15 +78,6 @@ public final class Cycles {
                             .forEach(from -> flows.add(new Flow(from, to, mapping.name(), makes, to.name)));
                 }
             }
-        }
-        for (Translation step : translations) {
-            String dropped = step.dropped();
-            flows.add(new Flow(
-                    column(step.from()),
-                    column(step.to()),
-                    mapping.name(),
-                    dropped == null ? Cycle.Kind.COMPUTES_KEY : Cycle.Kind.DROPS_KEY,
-                    dropped == null ? step.to() : dropped));
         }
         flows.forEach(flow -> flow.from().outgoing.add(flow));
         return flows;

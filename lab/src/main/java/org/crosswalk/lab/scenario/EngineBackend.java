@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import org.crosswalk.completion.Limits;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -42,7 +41,7 @@ final class EngineBackend implements Backend, Observer {
     EngineBackend(Network network, long seed, History history) {
         this.history = history;
         random = new SplittableRandom(seed);
-        timing = seed % 2 == 0 ? Timing.USUAL : Timing.drawn(random, Limits.USUAL.fewClaims(), 32);
+        timing = seed % 2 == 0 ? Timing.USUAL : Timing.drawn(random, 32);
         cluster = new Cluster(network, random.nextLong(), timing, this);
     }
 

@@ -1,7 +1,7 @@
 package org.crosswalk.lab.sim;
 
 import java.util.random.RandomGenerator;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 
 /**
  * The longest that each kind of delay may last. Each actual delay is drawn anew.
@@ -18,24 +18,24 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
 
     /** Disks and networks from instant to sluggish, so that either may overtake the other. */
     public static Timing drawn(RandomGenerator random) {
-        return drawn(random, 0, 1);
+        return drawn(random, 1);
     }
 
-    /** The same, where every peer still hears of an outage that leaves this many claims open, and slices are so many times as large. */
-    public static Timing drawn(RandomGenerator random, int fewClaims, int sliceScale) {
+    /** The same, with slices that are so many times as large. */
+    public static Timing drawn(RandomGenerator random, int sliceScale) {
         return new Timing(
                 1 << random.nextInt(5),
                 1 << random.nextInt(7),
                 1 << random.nextInt(9),
                 1 << random.nextInt(11),
                 8_000,
-                random.nextBoolean() ? Limits.USUAL : tiny(random, fewClaims, sliceScale));
+                random.nextBoolean() ? Limits.USUAL : tiny(random, sliceScale));
     }
 
     /** Fast enough to keep up with a steady load, and to converge in the promised time. The pieces are small all the same. */
     public static Timing brisk(RandomGenerator random) {
-        Limits small = new Limits(
-                4 << random.nextInt(4), 400 << random.nextInt(3), 8_192 << random.nextInt(4), Limits.USUAL.fewClaims());
+        skip(random, 4);
+        Limits small = new Limits(400 << random.nextInt(3), 8_192 << random.nextInt(4), Limits.USUAL.rowsPerSlice());
         return new Timing(
                 1 << random.nextInt(4),
                 1 << random.nextInt(5),
@@ -45,14 +45,15 @@ public record Timing(int turnMs, int syncMs, int frameMs, int dialMs, int giveUp
                 random.nextBoolean() ? Limits.USUAL : small);
     }
 
-    private static Limits tiny(RandomGenerator random, int fewClaims, int sliceScale) {
+    private static Limits tiny(RandomGenerator random, int sliceScale) {
         int rows = 1 << random.nextInt(4);
-        return new Limits(
-                rows,
-                1 << random.nextInt(8),
-                1 << random.nextInt(16),
-                fewClaims + random.nextInt(3),
-                sliceScale * Math.max(1, rows / 2),
-                Math.max(2, rows / 2));
+        Limits tiny = new Limits(1 << random.nextInt(8), 1 << random.nextInt(16), sliceScale * Math.max(1, rows / 2));
+        skip(random, 3);
+        return tiny;
+    }
+
+    /** The seeds of the kept cases count on this draw. */
+    private static void skip(RandomGenerator random, int bound) {
+        random.nextInt(bound);
     }
 }

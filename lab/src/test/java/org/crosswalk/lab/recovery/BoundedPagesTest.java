@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.sim.Cluster;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** What a peer has in its heap at once does not grow with its data. North's theses go to south, and to a laptop that is mostly away. */
 class BoundedPagesTest implements Observer {
     private static final int LONG = 256 << 10;
-    private static final Limits SMALL = new Limits(20, 100, 16_384, 64, 25, 100);
+    private static final Limits SMALL = new Limits(100, 16_384, 25);
 
     private final Network network = network();
     private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 40, 500, 80_000, SMALL), this);

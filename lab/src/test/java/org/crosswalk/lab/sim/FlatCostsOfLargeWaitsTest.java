@@ -5,7 +5,7 @@ import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.table;
 
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** South comes back to one large transaction, which waits there until the last of its many messages has come. */
 class FlatCostsOfLargeWaitsTest {
     private static final int FEW = 500;
-    private static final Timing NARROW = new Timing(2, 10, 40, 500, 8_000, new Limits(10, 4_000, 1, 64));
+    private static final Timing NARROW = new Timing(2, 10, 40, 500, 8_000, new Limits(4_000, 1, 256));
 
     private final Network network = Networks.of(
             "CREATE TABLE exam (id INTEGER PRIMARY KEY);",

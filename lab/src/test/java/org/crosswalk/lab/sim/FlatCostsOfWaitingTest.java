@@ -6,7 +6,7 @@ import static org.crosswalk.lab.sim.Networks.table;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.network.Network;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class FlatCostsOfWaitingTest {
     private static final int OTHERS = 50;
 
     /** The board and the links may keep only some kilobytes in the heap. */
-    private static final Timing CRAMPED = new Timing(2, 10, 40, 500, 8_000, new Limits(200, 4_000, 1_024, 64));
+    private static final Timing CRAMPED = new Timing(2, 10, 40, 500, 8_000, new Limits(4_000, 1_024, 256));
 
     private final Network network = Networks.of("""
         CREATE TABLE enrolment (student INTEGER PRIMARY KEY);

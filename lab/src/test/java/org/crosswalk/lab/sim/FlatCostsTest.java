@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -159,7 +159,7 @@ class FlatCostsTest {
     /** The most that the disks carry between the commit of one of the office's edits and its step at the archive. */
     private static long workBeforeLiveEditShows(int backlog) {
         // Both backlogs are many times what an origin may have under way.
-        Run run = new Run(new Timing(2, 10, 40, 500, 8_000, new Limits(20, 100, 16_384, 64)));
+        Run run = new Run(new Timing(2, 10, 40, 500, 8_000, new Limits(100, 16_384, 256)));
         run.cluster.host("north").setOffline(true);
         run.enter(backlog, exam -> new Value.Text("C" + exam / 20));
         run.cluster.host("north").setOffline(false);

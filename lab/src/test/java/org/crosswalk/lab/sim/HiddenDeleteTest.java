@@ -8,7 +8,6 @@ import static org.crosswalk.lab.sim.Networks.update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
@@ -67,7 +66,7 @@ class HiddenDeleteTest implements Observer {
         cluster.host("west").lag(lagMs);
         cluster.host("north").engine().took(3_000);
         close(delete(at("north", "course"), 1), 300);
-        List<Edit> exams = IntStream.range(0, Limits.USUAL.largeRows())
+        List<Edit> exams = IntStream.range(0, 2_000)
                 .mapToObj(id -> insert(at("south", "exam"), id, 1))
                 .toList();
         long startMs = cluster.nowMs();

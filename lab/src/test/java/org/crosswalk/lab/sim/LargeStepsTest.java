@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * south and to a laptop, and its courses reach south by way of east.
  */
 class LargeStepsTest implements Observer {
-    private static final Limits SMALL = new Limits(20, 100, 16_384, 64, 25, 100);
+    private static final Limits SMALL = new Limits(100, 16_384, 25);
     private static final int SHEETS = 200;
     private static final int SHEET = 10;
     private static final int EXAMS = SHEETS * SHEET;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
@@ -29,7 +29,7 @@ class LargeWorkTest {
     private static final List<String> CHAIN = List.of("side", "origin", "relay", "far");
     private static final int ROWS = 3_000;
     private static final long ANSWER_MS = 12_000;
-    private static final Timing TIMING = new Timing(2, 10, 40, 500, 8_000, new Limits(10, 100, 1_024, 64));
+    private static final Timing TIMING = new Timing(2, 10, 40, 500, 8_000, new Limits(100, 1_024, 256));
 
     private final Network network = network();
     private final Map<String, Long> readsSoFar = new HashMap<>();

@@ -6,7 +6,7 @@ import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.List;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Outcome;
@@ -19,7 +19,7 @@ class LongHistoryTest {
             Networks.of("CREATE TABLE thesis (id INTEGER PRIMARY KEY, body TEXT);", "", "north");
     private final Table thesis = Networks.table(network, "north", "thesis");
     private final Cluster cluster = new Cluster(
-            network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(20, 100, 16_384, 64)), new Observer() {});
+            network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(100, 16_384, 256)), new Observer() {});
 
     @Test
     void aRowIsDeletedAfterTenVersions() {

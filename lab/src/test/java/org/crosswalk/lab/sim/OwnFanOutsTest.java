@@ -8,7 +8,7 @@ import static org.crosswalk.lab.sim.Networks.value;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
@@ -33,7 +33,7 @@ class OwnFanOutsTest {
         mapping d: north.room(id: r, code: c) -> south.room(id: r, code: c).
         """, "north", "south");
     private final Cluster cluster = new Cluster(
-            network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(20, 100, 16_384, 64)), new Observer() {});
+            network, 1, new Timing(2, 10, 40, 500, 80_000, new Limits(100, 16_384, 256)), new Observer() {});
 
     OwnFanOutsTest() {
         cluster.startAll();

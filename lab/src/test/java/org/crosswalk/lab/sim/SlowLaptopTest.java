@@ -6,7 +6,7 @@ import static org.crosswalk.lab.sim.Networks.insert;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,7 @@ class SlowLaptopTest implements Observer {
 
     @Test
     void oneThatKeepsReadingAndFallsBehindDelaysNoCampus() {
-        Cluster cluster = start(new Limits(200, 4_000, 1, 64));
+        Cluster cluster = start(new Limits(4_000, 1, 256));
         cluster.host("laptop").lag(500);
         enterSheets(cluster, "north");
         cluster.runFor(Cluster.QUIET_MS);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each grade of home gives far one row directly, and four more by way of the relay. Links carry one row at a time. */
 class SlowPeerTest implements Observer {
-    private static final Limits ONE_AT_A_TIME = new Limits(1, 2_000, 1, 64);
+    private static final Limits ONE_AT_A_TIME = new Limits(2_000, 1, 256);
 
     private final Network network = network();
     private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 10, 8_000, ONE_AT_A_TIME), this);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -27,7 +27,7 @@ class StandingHoldsTest implements Observer {
                     "CREATE TABLE course (id INT PRIMARY KEY); CREATE TABLE exam (id INT PRIMARY KEY, course INT REFERENCES course);",
             "mappings/all.map", "mapping m: north.exam(id: i, course: c) -> west.exam(id: i, course: c)."));
     private final Cluster cluster =
-            new Cluster(network, 1, new Timing(2, 10, 40, 500, 8_000, new Limits(10, 100, 1_024, 64)), this);
+            new Cluster(network, 1, new Timing(2, 10, 40, 500, 8_000, new Limits(100, 1_024, 256)), this);
 
     @Test
     void aHoldIsNotTriedAgainForAnotherThatMissesTheSameParent() {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TornSheetTest implements Observer {
     private static final int EXAMS = 6;
     private static final Value STUDENT = new Value.Int(1);
-    private static final Limits ONE_BY_ONE = new Limits(1, 2_000, 1, 64);
+    private static final Limits ONE_BY_ONE = new Limits(2_000, 1, 256);
 
     private final Network network = network();
 

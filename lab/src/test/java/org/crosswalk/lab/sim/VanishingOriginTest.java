@@ -6,7 +6,7 @@ import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
@@ -30,8 +30,8 @@ class VanishingOriginTest implements Observer {
         mapping b: campus.exam(id: i) -> west.exam(id: i).
         mapping c: laptop.seat(id: i, hall: h), laptop.hall(id: h, name: n) -> campus.place(id: i, hall: n).
         """, "laptop", "campus", "west");
-    private final Cluster cluster = new Cluster(
-            network, 1, new Timing(8, 10, 10, 10, 8_000, new Limits(200, 4_000, 1 << 18, 64, 2, 2_000)), this);
+    private final Cluster cluster =
+            new Cluster(network, 1, new Timing(8, 10, 10, 10, 8_000, new Limits(4_000, 1 << 18, 2)), this);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Home vanishes, and its heir seals for it. No will names what is queued for the leaf. */
 class WillTest implements Observer {
     private static final int GRADES = 12;
-    private static final Limits ONE_BY_ONE = new Limits(1, 2_000, 1, 64);
+    private static final Limits ONE_BY_ONE = new Limits(2_000, 1, 256);
 
     @Test
     void anOriginThatReturnsPassesItsHeirsSealOnOnlyWhenTheLeafHasEverything() {

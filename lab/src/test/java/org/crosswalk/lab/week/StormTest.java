@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Timing;
 import org.junit.jupiter.api.Test;
@@ -22,8 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Grading week on few rows under overlapping faults, each of which hits many campuses. */
 class StormTest {
     static final int PEERS = 18;
-    static final Timing SMALL_PIECES =
-            new Timing(2, 10, 20, 500, 8_000, new Limits(4, 400, 8_192, Limits.USUAL.fewClaims()));
+    static final Timing SMALL_PIECES = new Timing(2, 10, 20, 500, 8_000, new Limits(400, 8_192, 256));
     private static final int FAULTS = 4;
 
     private enum Fault {

@@ -14,13 +14,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Body;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Names;
-import org.crosswalk.plan.Plan;
-import org.crosswalk.plan.Rule;
+import org.crosswalk.value.Expression;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
@@ -73,7 +70,7 @@ public final class AimedEdits {
         List<Supplier<Change>> ways = new ArrayList<>();
         for (Table table : RandomEdits.editableTables(shown)) {
             for (List<Value> row : shown.rows(table.name()).values()) {
-                for (int column : columns(table, position -> Names.isBindable(row.get(position)))) {
+                for (int column : columns(table, position -> isPlaceholder(row.get(position)))) {
                     ways.add(() -> update(table, row, column, freshValue(table, column)));
                     if (table.key().contains(column) && !table.uniques().isEmpty()) {
                         ways.add(() -> insert(table, with(row, column, freshValue(table, column))));
@@ -163,18 +160,39 @@ public final class AimedEdits {
     /** The columns that decide whether one of a peer's rules fires, or for which key; a key column only if it is joined. */
     private static List<Column> joinedColumns(Network network, String peer) {
         List<Column> found = new ArrayList<>();
-        for (Rule rule : Plan.of(new Catalogue(network), peer).rules().stream()
-                .filter(each -> !each.isRepetition())
-                .toList()) {
-            for (Body.Atom atom : rule.body().atoms()) {
-                atom.slots()
-                        .filter(slot -> atom.key().contains(slot)
-                                ? rule.body().isJoined(slot)
-                                : rule.structural().get(slot))
-                        .forEach(slot -> found.add(new Column(atom.relation().table(), atom.columnOf(slot))));
+        for (Mapping mapping : network.mappings()) {
+            if (!mapping.source().equals(peer)) {
+                continue;
+            }
+            List<Integer> bound = slots(mapping.body().stream()
+                    .flatMap(atom -> atom.terms().stream())
+                    .map(Mapping.Term::value));
+            List<Integer> deciding = slots(Stream.concat(
+                    mapping.conditions().stream(),
+                    mapping.head().stream()
+                            .flatMap(atom -> atom.terms().stream()
+                                    .filter(term -> atom.table().key().contains(term.column())))
+                            .map(Mapping.Term::value)));
+            for (Mapping.Atom atom : mapping.body()) {
+                for (Mapping.Term term : atom.terms()) {
+                    boolean isKey = atom.table().key().contains(term.column());
+                    if (term.value() instanceof Expression.Variable(int slot)
+                            ? Collections.frequency(bound, slot) > 1 || (!isKey && deciding.contains(slot))
+                            : !isKey) {
+                        found.add(new Column(atom.table(), term.column()));
+                    }
+                }
             }
         }
         return found;
+    }
+
+    private static List<Integer> slots(Stream<Expression> expressions) {
+        return expressions.flatMap(expression -> expression.slots().stream()).toList();
+    }
+
+    private static boolean isPlaceholder(Value value) {
+        return value instanceof Value.Placeholder;
     }
 
     private boolean keepsConstraints(List<Change> changes) {
@@ -199,11 +217,11 @@ public final class AimedEdits {
         Table table = Objects.requireNonNull(shown.peer().tables().get(change.table()));
         return change.op() == Change.Op.INSERT
                 ? shown.rows(table.name()).entrySet().stream()
-                        .anyMatch(row -> row.getKey().stream().anyMatch(Names::isBindable)
+                        .anyMatch(row -> row.getKey().stream().anyMatch(AimedEdits::isPlaceholder)
                                 && change.cells().equals(cells(table, row.getValue())))
                 : change.op() == Change.Op.UPDATE
                         && IntStream.range(0, change.key().size())
-                                .anyMatch(i -> Names.isBindable(change.key().get(i))
+                                .anyMatch(i -> isPlaceholder(change.key().get(i))
                                         && change.cells()
                                                 .containsKey(
                                                         name(table, table.key().get(i))));
