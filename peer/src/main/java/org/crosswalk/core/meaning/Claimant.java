@@ -126,14 +126,16 @@ final class Claimant {
                                 ? distinction()
                                 : Derivation.mix(
                                         Derivation.mix(distinction(), to.birth().hash() + claim.flags()), line));
-        speaker.give(new Given(
+        Given given = new Given(
                 target.peer,
                 target.id,
                 to.key(),
                 translation.terms().subject(),
                 line,
                 source,
-                target.isCounted ? new Repeatable(derivation).of(claim) : claim));
+                target.isCounted ? new Repeatable(derivation).of(claim) : claim);
+        speaker.observer.gives(given, target, derivation.match().rows());
+        speaker.give(given);
     }
 
     /** Matches of one driver make one claim, unless they say different things. */

@@ -89,14 +89,16 @@ final class Deduction {
                 Tau.NONE,
                 null);
         Claim claim = new Claim(Tau.NONE, exists, List.of(), Tau.NONE, depth + 1, Claim.DEDUCED, stamp, cells);
-        speaker.deduce(new Given(
+        Given given = new Given(
                 target.peer,
                 target.id,
                 translation.terms().key(),
                 translation.terms().subject(),
                 0,
                 0,
-                claim));
+                claim);
+        speaker.observer.gives(given, target, match.rows());
+        speaker.deduce(given);
     }
 
     /**

@@ -69,6 +69,9 @@ final class News {
                 isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula) : Map.of();
         for (Translation.Result result : results) {
             Cell cell = result.cell();
+            if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
+                speaker.observer.empties(target, result.cause());
+            }
             boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula);
             boolean takesBack = result.isOnlyStated()
                     && standing.get(to) instanceof Cell sent

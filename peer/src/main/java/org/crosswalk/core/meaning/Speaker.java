@@ -46,6 +46,8 @@ public final class Speaker {
     /** It is a binding whose reasons do not count in this round. */
     boolean isDoubted;
 
+    Observer observer = Observer.NONE;
+
     final Rules rules;
     final boolean isLocal;
     private List<Given> claims = List.of();
@@ -66,6 +68,11 @@ public final class Speaker {
         this.isLocal = isLocal;
         this.txn = txn;
         tables = new Tables(plan, world);
+    }
+
+    public Speaker observedBy(Observer other) {
+        observer = other;
+        return this;
     }
 
     /** {@code last} is what it said in the round before, and {@code settled} what it said before this transaction. */

@@ -164,7 +164,7 @@ public final class Replay {
     }
 
     /** Under which slots a speaker may have read an item in one of these states. */
-    private Set<Long> slots(Row row, List<State> states) {
+    Set<Long> slots(Row row, List<State> states) {
         Set<Long> slots = new LinkedHashSet<>(2);
         for (Rel.Access access : row.rel.accesses) {
             if (access.isWatched && rows.occurrences.isLookedUp(access)) {

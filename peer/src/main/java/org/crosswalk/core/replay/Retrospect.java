@@ -1,0 +1,70 @@
+package org.crosswalk.core.replay;
+
+import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Observer;
+import org.crosswalk.core.meaning.Speaker;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.value.Tau;
+
+/** Reads back what speakers have said, and who has read a row, for tracing. It changes nothing. */
+public final class Retrospect {
+    /** A change that a speaker's timeline has for a peer, which may be its own. */
+    public record Sent(int peer, Change change) {}
+
+    private static final int PAGE = 64;
+
+    private final Replay replay;
+
+    public Retrospect(Replay replay) {
+        this.replay = replay;
+    }
+
+    /** What an item's two speakers have sent from this transaction on, and not taken back. */
+    public List<Sent> sentSince(Row item, Tau txn) {
+        List<Sent> sent = new ArrayList<>();
+        for (Side side : Side.values()) {
+            List<Saying> sayings = replay.sayings.since(item, side, txn);
+            for (int i = 1; i < sayings.size(); i++) {
+                sayings.get(i).emit(sayings.get(i - 1), 1, (peer, change) -> sent.add(new Sent(peer, change)));
+            }
+        }
+        return sent;
+    }
+
+    /** Repeats the step that an item's speaker towards this peer has taken at a tau. */
+    public void stepAgain(Row item, int peer, Tau tau, Observer observer) {
+        Side side = peer == replay.plan.self ? Side.LOCAL : Side.REMOTE;
+        List<Saying> before = replay.sayings.since(item, side, tau.txn()).stream()
+                .filter(saying -> saying.tau().isBefore(tau))
+                .toList();
+        World world = new Reading(replay.rows, item, side).at(tau);
+        new Speaker(replay.plan, world, item.rel, item.key, side == Side.LOCAL, tau.txn())
+                .observedBy(observer)
+                .step(before.getFirst().said().settled(), before.getLast().at(tau), tau.round());
+    }
+
+    /** At least the items whose speakers have read a row in one of these states. They are fetched a page at a time, and may repeat. */
+    public Iterator<Key> readersOf(Row row, List<State> states) {
+        List<Key> local = new ArrayList<>();
+        Set<Long> slots = new LinkedHashSet<>();
+        replay.slots(row, states).forEach(slot -> replay.readers.wake(slot, local::add, slots::add));
+        return Iterators.concat(
+                local.iterator(), Iterators.concat(Iterators.transform(slots.iterator(), this::remoteReaders)));
+    }
+
+    private Iterator<Key> remoteReaders(long slot) {
+        return Iterators.concat(Stream.iterate(
+                        replay.readers.page(slot, Firing.ALL_TABLES, null, PAGE),
+                        page -> !page.isEmpty(),
+                        page -> replay.readers.page(slot, Firing.ALL_TABLES, page.getLast(), PAGE))
+                .map(List::iterator)
+                .iterator());
+    }
+}
