@@ -6,8 +6,8 @@ import org.crosswalk.core.edit.Editor;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.exchange.Stamp;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.request.Intake;
@@ -34,7 +34,7 @@ final class Commits {
         Decoder in = new Decoder(record);
         Tau stamp = in.tau();
         String text = stamp.isOld()
-                ? new Stamp(stamp.clock(), Ids.of(core.plan.peers.get(core.plan.self))).toString()
+                ? new Stamp(stamp.clock(), OldIds.ofPeer(core.plan.peers.get(core.plan.self))).toString()
                 : stamp.sortable();
         return Memo.read(id, in).answer(edits, core.plan.name(stamp), text);
     }

@@ -16,11 +16,11 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Numbers {
     /** Peers' numbers decide between equal clocks, and must do that as earlier releases did. */
     private static final Comparator<String> BY_OLD_ID =
-            Comparator.comparingLong(name -> Integer.toUnsignedLong(Ids.of(name)));
+            Comparator.comparingLong(name -> Integer.toUnsignedLong(OldIds.ofPeer(name)));
 
     /** The name of the table in which a peer has its bindings. */
     private static final String BINDINGS = "";

@@ -3,7 +3,7 @@ package org.crosswalk.core.upgrade;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import org.crosswalk.plan.Ids;
+import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.value.Tau;
 
 /** Turns old stamps into new ones in the same order. The first edition numbers its peers by their old hashes. */
@@ -12,7 +12,7 @@ final class OldOrigins {
 
     /** The peers of the first edition, by their numbers. */
     OldOrigins(List<String> peers) {
-        hashes = peers.stream().map(Ids::of).toList();
+        hashes = peers.stream().map(OldIds::ofPeer).toList();
     }
 
     /** One of a peer that has left the definition comes just before where that peer's would be. */

@@ -20,7 +20,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.upgrade.OldPage.Write;
 import org.crosswalk.core.upgrade.OwnEvents.Event;
 import org.crosswalk.core.upgrade.OwnEvents.Item;
-import org.crosswalk.plan.Ids;
+import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
@@ -42,7 +42,7 @@ final class Translator {
                 plan.peers.subList(0, plan.network.editions().getFirst().peers().size()));
         String self = plan.peers.get(plan.self);
         for (String table : plan.network.peer(self).tables().keySet()) {
-            tables.put(Ids.of(self + "." + table), plan.rel(table));
+            tables.put(OldIds.ofTable(self, table), plan.rel(table));
         }
         tables.put(Write.FILLS, plan.bindings);
     }

@@ -1,0 +1,21 @@
+package org.crosswalk.core.upgrade.names;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** The numbers that earlier releases made from names. */
+public final class OldIds {
+    private OldIds() {}
+
+    public static int ofPeer(String peer) {
+        return (int) role(peer);
+    }
+
+    public static int ofTable(String peer, String table) {
+        return (int) role(peer + "." + table);
+    }
+
+    /** What a placeholder is named by, besides its arguments. */
+    static long role(String name) {
+        return Hashing.komihash5_0().hashCharsToLong(name);
+    }
+}
