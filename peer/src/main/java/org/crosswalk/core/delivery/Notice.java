@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param insert of a {@linkplain Riders rider}: the transaction that entered its row. Else none
  * @param birth of its row, or none. Of a binding: the transaction that binds
- * @param tested the tag of its key if the addressee's mappings test what it changes, or 0
+ * @param key the tag of its row's key
+ * @param isTested the addressee's mappings test what it changes
  * @param subject the tag of its subject, or 0
  * @param constants the tags of the constants of the sender's guard rows for the subject, unless all of those are settled
  * @param placeholder of a binding, or null
@@ -31,7 +32,8 @@ public record Notice(
         int head,
         int edit,
         Tau birth,
-        int tested,
+        int key,
+        boolean isTested,
         int subject,
         Set<Integer> constants,
         List<Effect> effects,
@@ -124,7 +126,13 @@ public record Notice(
     }
 
     private void write(Encoder out) {
-        out.number(head).number(edit).tau(birth).signed(tested).fixed32(subject).list(constants, out::fixed32);
+        out.number(head)
+                .number(edit)
+                .tau(birth)
+                .fixed32(key)
+                .flag(isTested)
+                .fixed32(subject)
+                .list(constants, out::fixed32);
         out.list(effects, effect -> effect.route.write(out.signed(effect.kind)));
         out.flag(placeholder != null);
         if (placeholder != null) {
@@ -149,7 +157,8 @@ public record Notice(
                         in.integer(),
                         in.integer(),
                         in.tau(),
-                        (int) in.signed(),
+                        in.fixed32(),
+                        in.flag(),
                         in.fixed32(),
                         Set.copyOf(in.list(in::fixed32)),
                         in.list(() -> new Effect((int) in.signed(), Route.read(in))),

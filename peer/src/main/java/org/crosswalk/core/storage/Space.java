@@ -40,6 +40,7 @@ public enum Space {
     PART('t'),
     EXCUSE('x'),
     HERALD('g'),
+    RIVAL('G'),
     HOLD('h'),
     SPILL('S'),
     COLLISION('C'),

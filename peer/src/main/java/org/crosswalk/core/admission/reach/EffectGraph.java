@@ -57,8 +57,8 @@ final class EffectGraph {
         return step >> 2;
     }
 
-    Place place(int number) {
-        return places.get(number);
+    List<Place> places() {
+        return places;
     }
 
     /** The table that some entry's edges lead into. */

@@ -1,6 +1,8 @@
 package org.crosswalk.core.admission.reach;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,16 @@ final class GraphMaker {
      * @param constants what the row is known to have
      * @param subjectColumn the column that still has the stuck change's subject, or -1
      */
-    private record Node(int table, List<Term> constants, int subjectColumn, int effect) {}
+    private record Node(int table, List<Term> constants, int subjectColumn, Keyed keyed, int effect) {}
+
+    /** Which row an effect is on. */
+    private enum Keyed {
+        /** One that has the stuck row's key. */
+        SAME,
+        /** A copy of a rival, which has that key too. */
+        RIVAL,
+        ANY
+    }
 
     private record Reader(Atom atom, Head[] heads) {}
 
@@ -61,9 +72,11 @@ final class GraphMaker {
     int[] entry(Head head, int effect) {
         IntStream.Builder edges = IntStream.builder();
         boolean isOfValue = Effect.isOfColumn(effect);
-        addEdges(head, true, effect, isOfValue ? Passage.BY_VALUE : Passage.BY_ROW, false, edges);
+        addEdges(head, true, Keyed.SAME, effect, isOfValue ? Passage.BY_VALUE : Passage.BY_ROW, false, edges);
         if (effect == Effect.ENDS || effect == Effect.ANYTHING) {
-            head.cells().forEach(column -> addEdges(head, true, Effect.carried(column), Passage.BY_ROW, false, edges));
+            head.cells()
+                    .forEach(column ->
+                            addEdges(head, true, Keyed.SAME, Effect.carried(column), Passage.BY_ROW, false, edges));
         }
         return edges.build().toArray();
     }
@@ -87,47 +100,86 @@ final class GraphMaker {
         boolean isConstant = Effect.isOfColumn(node.effect)
                 && node.constants.stream().anyMatch(constant -> constant.column() == Effect.column(node.effect));
         for (Reader reader : readersOfTable.getOrDefault(node.table, List.of())) {
-            for (Head head : contradicts(node.constants, reader.atom) ? new Head[0] : reader.heads) {
+            List<Integer> contradicted = contradicted(node.constants, reader.atom);
+            boolean isOfRival = !contradicted.isEmpty();
+            if (isOfRival
+                    && (node.keyed == Keyed.RIVAL
+                            || Effect.isOfColumn(node.effect)
+                            || !Collections.disjoint(
+                                    contradicted, reader.atom.table().key()))) {
+                continue;
+            }
+            for (Head head : reader.heads) {
+                Keyed keyed = !keepsKey(node.table, reader.atom, head)
+                        ? Keyed.ANY
+                        : isOfRival && node.keyed == Keyed.SAME ? Keyed.RIVAL : node.keyed;
                 boolean keepsSubject = subjects.isSubject(Atoms.term(reader.atom, node.subjectColumn), head);
                 boolean isGuarded = keepsSubject
                         && head.guard != null
                         && !head.mapping.source().equals(head.mapping.target());
                 new Passage(reader.atom, head)
                         .pass(
-                                node.effect,
+                                isOfRival ? Effect.ENDS : node.effect,
                                 isConstant,
-                                (effect, how) -> addEdges(head, keepsSubject, effect, how, isGuarded, edges));
+                                (effect, how) -> addEdges(head, keepsSubject, keyed, effect, how, isGuarded, edges));
             }
         }
         return edges.build().toArray();
     }
 
-    private static boolean contradicts(List<Term> constants, Atom atom) {
+    /** The columns in which the atom asks for another constant. */
+    private static List<Integer> contradicted(List<Term> constants, Atom atom) {
         return constants.stream()
-                .anyMatch(constant -> Atoms.term(atom, constant.column()) instanceof Literal other
-                        && !other.equals(constant.value()));
+                .filter(constant ->
+                        Atoms.term(atom, constant.column()) instanceof Literal other && !other.equals(constant.value()))
+                .map(Term::column)
+                .toList();
+    }
+
+    private boolean keepsKey(int table, Atom atom, Head head) {
+        return typedKey(atom).equals(typedKey(head.atom))
+                && atom.table().key().stream()
+                        .allMatch(
+                                column -> Atoms.term(atom, column) != null && !plan.atlas.mayBeUnknown(table, column));
+    }
+
+    private static List<List<?>> typedKey(Atom atom) {
+        return atom.table().key().stream()
+                .<List<?>>map(column -> Arrays.asList(
+                        Atoms.term(atom, column),
+                        atom.table().columns().get(column).type()))
+                .toList();
     }
 
     /** A repeated parent lands only with its child, and so the child's edges stand for the parent's cells too. */
     private void addEdges(
-            Head head, boolean keepsSubject, int effect, int how, boolean isGuarded, IntStream.Builder edges) {
-        int next = EffectGraph.step(node(head, keepsSubject, effect), how);
+            Head head,
+            boolean keepsSubject,
+            Keyed keyed,
+            int effect,
+            int how,
+            boolean isGuarded,
+            IntStream.Builder edges) {
+        int next = EffectGraph.step(node(head, keepsSubject, keyed, effect), how);
         if (plan.peer(head.mapping.target()) != plan.self || (effect == Effect.REPEATS && head.repeatsParent())) {
             edges.add(next).add(EffectGraph.ELSEWHERE);
             return;
         }
-        edges.add(next).add(place(head, Math.max(effect, Effect.APPEARS), isGuarded, false));
+        int rivalHead = keyed == Keyed.RIVAL ? head.id : 0;
+        edges.add(next).add(place(head, Math.max(effect, Effect.APPEARS), isGuarded, false, rivalHead));
         for (Head parent : Effect.isOfColumn(effect) ? List.<Head>of() : head.repeatedParents()) {
             parent.cells()
-                    .forEach(column -> edges.add(next).add(place(parent, Effect.carried(column), isGuarded, true)));
+                    .forEach(column ->
+                            edges.add(next).add(place(parent, Effect.carried(column), isGuarded, true, rivalHead)));
         }
     }
 
-    private int node(Head head, boolean keepsSubject, int effect) {
+    private int node(Head head, boolean keepsSubject, Keyed keyed, int effect) {
         Node node = new Node(
                 head.table,
                 constantsOfHead.computeIfAbsent(head, this::constants),
                 keepsSubject ? subjects.column(head) : -1,
+                keyed,
                 effect);
         return numbers.computeIfAbsent(node, _ -> {
             nodes.add(node);
@@ -149,8 +201,9 @@ final class GraphMaker {
         return constants;
     }
 
-    private int place(Head head, int effect, boolean isGuarded, boolean isRepeatedParent) {
-        Place place = new Place(plan.rel(head.atom.table().name()).index, effect, isGuarded, isRepeatedParent);
+    private int place(Head head, int effect, boolean isGuarded, boolean isRepeatedParent, int rivalHead) {
+        Place place =
+                new Place(plan.rel(head.atom.table().name()).index, effect, isGuarded, isRepeatedParent, rivalHead);
         if (!places.contains(place)) {
             places.add(place);
         }

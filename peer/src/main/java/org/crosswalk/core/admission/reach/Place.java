@@ -7,8 +7,10 @@ package org.crosswalk.core.admission.reach;
  * @param effect one on a column, or {@link Effect#APPEARS} for any on the table's rows
  * @param isGuarded it lands only if the guard of the last mapping is open for its subject
  * @param isRepeatedParent it lands beside a child, whose mapping repeats this parent
+ * @param rivalHead 0, or a head by which it lands only if that has brought a <i>rival</i>: a row with the stuck row's key and
+ *     another constant. The two are one row where they meet, and the stuck constant may take that out of a filter
  */
-public record Place(int table, int effect, boolean isGuarded, boolean isRepeatedParent) {
+public record Place(int table, int effect, boolean isGuarded, boolean isRepeatedParent, int rivalHead) {
     public boolean isColumn() {
         return Effect.isOfColumn(effect);
     }

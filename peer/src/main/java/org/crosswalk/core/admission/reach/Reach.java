@@ -53,15 +53,20 @@ public final class Reach {
     public static List<Set<Integer>> constantColumns(Plan plan) {
         List<Set<Integer>> columns =
                 plan.rels.stream().<Set<Integer>>map(_ -> new TreeSet<>()).toList();
-        for (int number = 0; number < plan.mappings.size(); number++) {
-            for (Head head :
-                    plan.peer(plan.mappings.get(number).target()) == plan.self ? plan.heads(number) : new Head[0]) {
-                head.cells()
-                        .filter(column -> head.terms.get(column) instanceof Literal)
-                        .forEach(columns.get(plan.rel(head.atom.table().name()).index)::add);
-            }
+        for (Head head : headsToHere(plan)) {
+            head.cells()
+                    .filter(column -> head.terms.get(column) instanceof Literal)
+                    .forEach(columns.get(plan.rel(head.atom.table().name()).index)::add);
         }
         return columns;
+    }
+
+    public static List<Head> headsToHere(Plan plan) {
+        return IntStream.range(0, plan.mappings.size())
+                .filter(number -> plan.peer(plan.mappings.get(number).target()) == plan.self)
+                .mapToObj(plan::heads)
+                .flatMap(Arrays::stream)
+                .toList();
     }
 
     /** An update of a column that the head does not give as a cell may do anything. */
@@ -109,7 +114,17 @@ public final class Reach {
     }
 
     private Stream<Place> places(BitSet numbers) {
-        return numbers.stream().mapToObj(graph::place);
+        return numbers.stream().mapToObj(graph.places()::get);
+    }
+
+    /** The heads by which {@linkplain Place#rivalHead rivals} come here. */
+    public BitSet rivalHeads() {
+        BitSet heads = new BitSet();
+        graph.places().stream()
+                .mapToInt(Place::rivalHead)
+                .filter(head -> head != 0)
+                .forEach(heads::set);
+        return heads;
     }
 
     /** Whether the statements of this head have this column. */

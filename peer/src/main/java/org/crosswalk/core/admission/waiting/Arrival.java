@@ -113,6 +113,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (kind == Kind.REMOTE) {
             gate.staleRows().addPassed(change, write.staleRows());
         }
+        gate.constants().noteKey(change);
         if (gate.constants().mayOverrule(change)) {
             mayOverrule.add(change);
         }

@@ -49,7 +49,7 @@ public final class Gate implements Pages.Listener {
         this.pages = pages;
         Guards guards = new Guards(plan);
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility);
-        constants = new Constants(plan, rows, pages.words);
+        constants = new Constants(plan, batch, rows, pages.words);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, constants);
         waves = new WaveTable(plan, batch);

@@ -19,6 +19,7 @@ import org.crosswalk.value.Value;
 /** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
 final class MissedChanges {
     private final Plan plan;
+    private final Constants constants;
     private final Reach reach;
     private final LocalFacts facts;
     private final Tau wave;
@@ -27,9 +28,11 @@ final class MissedChanges {
     private final Map<Place, Boolean> filledParents = new HashMap<>();
 
     /** Guards that were opened after {@code guardsUpTo} do not count. */
-    MissedChanges(Plan plan, Reach reach, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
+    MissedChanges(
+            Plan plan, Constants constants, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
         this.plan = plan;
-        this.reach = reach;
+        this.constants = constants;
+        reach = constants.reach();
         this.facts = facts;
         this.wave = wave;
         this.guardsUpTo = guardsUpTo;
@@ -67,6 +70,7 @@ final class MissedChanges {
         boolean isOpen = places.stream().anyMatch(Place::isGuarded) && facts.isGuardOpen(notice.subject(), guardsUpTo);
         List<Place> lacking = places.stream()
                 .filter(place -> (isOpen || !place.isGuarded())
+                        && (place.rivalHead() == 0 || constants.mayHaveRival(place.rivalHead(), notice.key()))
                         && !hasLanded(notice, effect.kind(), place)
                         && !isExcused(notice, effect.kind(), place))
                 .toList();

@@ -57,7 +57,8 @@ final class NoticeWriter {
                 change.head,
                 change.edit,
                 birth(change),
-                insert.isNone() && isTested(change, effects) ? tagOfKey(plan, change) : 0,
+                tagOfKey(plan, change),
+                insert.isNone() && isTested(change, effects),
                 subject == null ? 0 : plan.tag(subject),
                 subject == null ? Set.of() : guardConstants(subject, wave, change),
                 effects,
@@ -73,7 +74,19 @@ final class NoticeWriter {
             return null;
         }
         return new Notice(
-                plan.self, to, insert, Plan.SCOUT, change.edit, txn, 0, 0, Set.of(), List.of(), placeholder, false);
+                plan.self,
+                to,
+                insert,
+                Plan.SCOUT,
+                change.edit,
+                txn,
+                0,
+                false,
+                0,
+                Set.of(),
+                List.of(),
+                placeholder,
+                false);
     }
 
     static Tau birth(Change change) {
@@ -82,11 +95,7 @@ final class NoticeWriter {
 
     /** It is never 0. */
     static int tagOfKey(Plan plan, Change change) {
-        int tag = 0;
-        for (Value value : change.row) {
-            tag = tag * 31 + plan.tag(value);
-        }
-        return tag | 1;
+        return plan.tag(plan.tagOfAddress(change.row));
     }
 
     /** The guards that the subject's rows may yet open. Scouts have told of all that settled guard rows open. */

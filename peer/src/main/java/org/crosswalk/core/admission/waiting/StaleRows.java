@@ -46,8 +46,8 @@ final class StaleRows {
             byRow.computeIfPresent(row, (_, waves) -> waves.remove(wave) != null && waves.isEmpty() ? null : waves);
         }
         for (Notice notice : notices) {
-            if (notice.tested() != 0 && notice.to() != plan.self) {
-                long row = row(constants.reach().tableOf(notice.head()), notice.tested());
+            if (notice.isTested() && notice.to() != plan.self) {
+                long row = row(constants.reach().tableOf(notice.head()), notice.key());
                 byRow.computeIfAbsent(row, _ -> new TreeMap<>()).put(wave, Absence.of(notice));
                 rowsOfWave.computeIfAbsent(wave, _ -> new HashSet<>()).add(row);
             }
