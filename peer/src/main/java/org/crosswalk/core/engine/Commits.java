@@ -7,7 +7,6 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.exchange.Stamp;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.request.Intake;
@@ -33,9 +32,8 @@ final class Commits {
         }
         Decoder in = new Decoder(record);
         Tau stamp = in.tau();
-        String text = stamp.isOld()
-                ? new Stamp(stamp.clock(), OldIds.ofPeer(core.plan.peers.get(core.plan.self))).toString()
-                : stamp.sortable();
+        String text =
+                stamp.isOld() ? OldIds.stamp(stamp.clock(), core.plan.peers.get(core.plan.self)) : stamp.sortable();
         return Memo.read(id, in).answer(edits, core.plan.name(stamp), text);
     }
 

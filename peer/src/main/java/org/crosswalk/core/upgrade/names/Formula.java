@@ -15,7 +15,7 @@ sealed interface Formula {
         return this instanceof Computed computed && computed.expression() instanceof Expression.Variable;
     }
 
-    /** @param role names what is computed from a placeholder */
+    /** Its role names what is computed from a placeholder. */
     record Computed(Expression expression, Type type, long role) implements Formula {
         @Override
         public Value evaluate(Value[] slots, Hasher hasher) {

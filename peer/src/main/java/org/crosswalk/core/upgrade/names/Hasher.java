@@ -12,14 +12,20 @@ import org.crosswalk.value.Value;
 
 /** Makes a placeholder from a role and some values, by a hash under the network's key. */
 final class Hasher {
-    /** Its position is the two lowest bits of a name. */
+    /** It is kept in the two lowest bits of a name. */
     enum Sort {
         /** Fills one cell, and links nothing. */
-        LOOSE,
+        LOOSE(0),
         /** Links cells, or is a key. */
-        LINKED,
+        LINKED(1),
         /** The id of the row with certain values. */
-        NAMED
+        NAMED(2);
+
+        private final int bits;
+
+        Sort(int bits) {
+            this.bits = bits;
+        }
     }
 
     private static final long BY_ONE_REAL_VALUE = 4;
@@ -55,9 +61,9 @@ final class Hasher {
         if (recent.size() > MOST_RECENT) {
             recent.clear();
         }
+        byte[] bytes = new Encoder().fixed64(role).tuple(arguments).toBytes();
         return new Decoder(recent.computeIfAbsent(
-                ByteBuffer.wrap(new Encoder().fixed64(role).tuple(arguments).toBytes()),
-                bytes -> hmac.hashBytes(bytes.array()).asBytes()));
+                ByteBuffer.wrap(bytes), _ -> hmac.hashBytes(bytes).asBytes()));
     }
 
     static boolean isBindable(Value value) {
@@ -65,6 +71,6 @@ final class Hasher {
     }
 
     private static Value.Placeholder sorted(Sort sort, long high, long low) {
-        return new Value.Placeholder(high, (low & ~3L) | sort.ordinal());
+        return new Value.Placeholder(high, (low & ~3L) | sort.bits);
     }
 }

@@ -1,6 +1,7 @@
 package org.crosswalk.core.upgrade.names;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HexFormat;
 
 /** The numbers that earlier releases made from names. */
 public final class OldIds {
@@ -12,6 +13,11 @@ public final class OldIds {
 
     public static int ofTable(String peer, String table) {
         return (int) role(peer + "." + table);
+    }
+
+    /** What the answer to an old transaction called its stamp. */
+    public static String stamp(long clock, String origin) {
+        return HexFormat.of().toHexDigits(clock) + "-" + HexFormat.of().toHexDigits(ofPeer(origin));
     }
 
     /** What a placeholder is named by, besides its arguments. */
