@@ -5,11 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.network.Network;
@@ -24,7 +24,7 @@ public final class Scenario {
         this(file, Files.readAllLines(file));
     }
 
-    private Scenario(Path file, List<String> lines) throws IOException {
+    Scenario(Path file, List<String> lines) throws IOException {
         this.file = file;
         Phrases opening = setting.phrases();
         for (Sentence sentence : Sentence.readAll(lines)) {
@@ -42,8 +42,12 @@ public final class Scenario {
         return new Scenario(Path.of(""), lines).virtualNetwork();
     }
 
-    private Network virtualNetwork() {
-        return NetworkReader.read(setting.files(new AtomicInteger(7000)::incrementAndGet));
+    Network virtualNetwork() {
+        return NetworkReader.read(virtualFiles());
+    }
+
+    Map<String, String> virtualFiles() {
+        return setting.files(new AtomicInteger(7000)::incrementAndGet);
     }
 
     /** The file itself, or the scenarios in a folder. */
@@ -68,7 +72,7 @@ public final class Scenario {
         Network network = virtualNetwork();
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             History history = new History();
-            play(network, new EngineBackend(network, seed, history), history, "seed " + seed, _ -> true);
+            play(new Story(network), new EngineBackend(network, seed, history), history, "seed " + seed, _ -> true);
         }
     }
 
@@ -76,33 +80,19 @@ public final class Scenario {
         return List.copyOf(plot);
     }
 
-    /** Begins on the second core, and upgrades all peers just before a line. */
-    void playAcrossUpgrade(int line, UpgradePoint upgrade) throws IOException {
-        Network network = virtualNetwork();
-        History history = new History();
-        EngineBackend backend = new EngineBackend(network, 0, history);
-        backend.cluster().hosts().forEach(host -> host.runOn(CoreKind.SECOND));
-        Phrases ofSteps = new Phrases();
-        new HistoryExpectations(ofSteps, backend, new Story(network), history).teach();
-        play(network, backend, history, "upgraded at line " + line, next -> {
-            if (next.line() == line) {
-                upgrade.takeOnce(backend);
-            }
-            // Steps begin anew at an upgrade, so what is said of them no longer applies.
-            return next.line() < line || ofSteps.understand(next).isEmpty();
-        });
+    List<String> peersThatStart() {
+        return setting.peersThatStart();
     }
 
     public void playOnProcesses() throws IOException {
         History history = new History();
         try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {
-            play(backend.network(), backend, history, "on processes", _ -> true);
+            play(new Story(backend.network()), backend, history, "on processes", _ -> true);
         }
     }
 
-    private void play(Network network, Backend backend, History history, String where, Predicate<Sentence> isPlayed)
-            throws IOException {
-        Story story = new Story(network);
+    /** @param isPlayed is asked for each sentence by its position, just before its turn */
+    void play(Story story, Backend backend, History history, String where, IntPredicate isPlayed) throws IOException {
         Phrases phrases = new Phrases();
         Actions.teach(phrases, backend, story);
         new StateExpectations(phrases, backend, story).teach();
@@ -118,7 +108,7 @@ public final class Scenario {
             backend.onceSettled(() -> {});
             for (int i = 0; i < plot.size(); i++) {
                 current = plot.get(i);
-                if (isPlayed.test(current)) {
+                if (isPlayed.test(i)) {
                     deeds.get(i).run();
                 }
                 history.requireNoFault();

@@ -1,49 +1,84 @@
 package org.crosswalk.lab.scenario;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.crosswalk.lab.scenario.UpgradePoint.Verdict;
+import org.crosswalk.lab.scenario.UpgradeJudge.Verdict;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "upgrade",
-        description =
-                "Plays scenarios on the second core up to each of their transactions, and from there on the third.")
+        description = "Upgrades from 0487a0a before and after the transactions of scenarios, and plays on.")
 public final class UpgradeCommand implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "PATH", description = "Scenario files, or folders of them.")
-    private List<Path> paths;
+    @Option(
+            names = "--recordings",
+            required = true,
+            paramLabel = "FOLDER",
+            description = "What 0487a0a made of each scenario.")
+    private Path recordings;
+
+    @Option(
+            names = "--release",
+            paramLabel = "CHECKOUT",
+            description = "A built checkout of 0487a0a, on which to record the scenarios first.")
+    private @Nullable Path release;
+
+    @Option(
+            names = "--during-faults",
+            description = "Upgrade while some peer is away, instead of while all are connected.")
+    private boolean duringFaults;
+
+    @Parameters(
+            paramLabel = "PATH",
+            description = "Scenario files, or folders of them. By default, all that are recorded.")
+    private List<Path> paths = new ArrayList<>();
 
     private final Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
 
     @Override
     public Integer call() throws IOException {
+        Map<Path, Path> files = new LinkedHashMap<>();
         for (Path path : paths) {
             for (Path file : Scenario.filesIn(path)) {
-                play(file);
+                if (new Scenario(file).runsOn(Mode.VIRTUAL_TIME)) {
+                    files.put(Recording.fileOf(recordings, MoreFiles.getNameWithoutExtension(file)), file);
+                }
             }
+        }
+        if (release != null) {
+            Files.createDirectories(recordings);
+            try (URLClassLoader loader = OldPlaying.load(release)) {
+                for (Map.Entry<Path, Path> file : files.entrySet()) {
+                    OldPlaying.record(loader, file.getValue()).write(file.getKey());
+                }
+            }
+        }
+        for (Path file : paths.isEmpty() ? Recording.filesIn(recordings) : files.keySet()) {
+            judge(Recording.read(file));
         }
         System.out.println(counts);
-        return counts.isEmpty() || counts.containsKey(Verdict.FAILED) ? 1 : 0;
+        return counts.keySet().stream().allMatch(Verdict.NOT_JUDGED::equals)
+                        || counts.keySet().stream().anyMatch(Verdict::isBad)
+                ? 1
+                : 0;
     }
 
-    private void play(Path file) throws IOException {
-        Scenario scenario = new Scenario(file);
-        if (!scenario.runsOn(Mode.VIRTUAL_TIME) || scenario.knownGap().isPresent()) {
-            return;
-        }
-        for (int line : UpgradePoint.linesOf(scenario)) {
-            UpgradePoint.Result result = UpgradePoint.play(scenario, line);
+    private void judge(Recording recording) throws IOException {
+        for (UpgradeJudge.Result result : new UpgradeJudge(recording).judge(duringFaults)) {
             counts.merge(result.verdict(), 1, Integer::sum);
-            if (result.verdict() == Verdict.NOT_REACHED) {
-                return;
-            }
             if (result.verdict() != Verdict.SAME) {
-                System.out.print(result.verdict() + " " + file + " at line " + line + "\n"
+                System.out.print(result.verdict() + " " + recording.name() + " at line " + result.line() + "\n"
                         + result.detail().indent(5));
             }
         }

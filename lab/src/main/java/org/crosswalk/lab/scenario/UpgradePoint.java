@@ -1,44 +1,58 @@
 package org.crosswalk.lab.scenario;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.value.Values;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.network.Network;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** One playing of a scenario that begins on the second core and ends on the third. The scenario's own sentences judge it. */
+/** One playing of a scenario that begins with the disks that an old release had before some sentence. */
 final class UpgradePoint {
-    enum Verdict {
-        /** Every row, placeholder and hold outlasted the upgrade, and the rest of the scenario passed. */
-        SAME,
-        /** Some placeholders have other names, and the rest of the scenario passed. */
-        RENAMED,
-        /** The upgrade changed a row or a hold, and the rest of the scenario passed. */
-        CHANGED,
-        FAILED,
-        /** The second core fell short before that line. */
-        NOT_REACHED
+    /** Both releases draw the keys of the network and of its peers from it. */
+    static final long SEED = 0;
+
+    private final Scenario scenario;
+    private final Recording.Point point;
+    private final History history = new History();
+    private final EngineBackend backend;
+    private final Story story;
+    private final Map<String, List<byte[]>> oldBackups;
+    private @Nullable Contents upgraded;
+
+    UpgradePoint(Scenario scenario, Network network, Recording.Point point) {
+        this.scenario = scenario;
+        this.point = point;
+        backend = new EngineBackend(network, SEED, history);
+        story = new Story(network);
+        oldBackups = new HashMap<>(point.backups());
     }
 
-    record Result(Verdict verdict, String detail) {}
-
-    private boolean isReached;
-    private Set<String> gone = Set.of();
-    private Set<String> come = Set.of();
-
-    /** The lines that begin a transaction, or the first expectation after one, up to the first fault: a converted peer still needs all its neighbours. */
-    static List<Integer> linesOf(Scenario scenario) {
-        List<Sentence> plot = scenario.plot().stream()
-                .takeWhile(sentence -> !isFault(sentence))
-                .toList();
+    /** The positions of the sentences at which a run of transactions begins or ends, or which follow a fault. A loop has only one. */
+    static List<Integer> sentencesOf(List<Sentence> plot) {
+        Set<Integer> lines = new HashSet<>();
         return IntStream.range(1, plot.size())
-                .filter(i -> commits(plot.get(i)) != commits(plot.get(i - 1)))
-                .mapToObj(i -> plot.get(i).line())
+                .filter(i -> commits(plot.get(i)) != commits(plot.get(i - 1))
+                        || (isFault(plot.get(i - 1)) && !isFault(plot.get(i))))
+                .filter(i -> plot.subList(0, i).stream().anyMatch(UpgradePoint::commits))
+                .filter(i -> lines.add(plot.get(i).line()))
+                .boxed()
                 .toList();
     }
 
@@ -47,73 +61,97 @@ final class UpgradePoint {
     }
 
     private static boolean isFault(Sentence sentence) {
-        return sentence.head().endsWith(" is cut")
+        return sentence.head().startsWith("the line ")
                 || Arrays.stream(Backend.Event.values())
-                        .anyMatch(event -> sentence.head().matches(Phrases.NAMES + " " + event.words));
+                        .anyMatch(event -> !befallen(sentence, event).isEmpty());
     }
 
-    static Result play(Scenario scenario, int line) throws IOException {
-        UpgradePoint point = new UpgradePoint();
-        try {
-            scenario.playAcrossUpgrade(line, point);
-        } catch (AssertionError e) {
-            return new Result(
-                    point.isReached ? Verdict.FAILED : Verdict.NOT_REACHED, e.getMessage() + "\n" + point.changes());
-        }
-        return new Result(point.verdict(), point.changes());
+    private static List<String> befallen(Sentence sentence, Backend.Event event) {
+        Matcher head = Pattern.compile(Phrases.NAMES + " " + event.words).matcher(sentence.head());
+        return head.matches() ? Sentence.names(head.group(1)) : List.of();
     }
 
-    /** A line may stand for several sentences. */
-    void takeOnce(EngineBackend backend) {
-        if (isReached) {
-            return;
-        }
-        Cluster cluster = backend.cluster();
-        cluster.runUntilQuiet();
-        if (!cluster.hosts().stream().allMatch(Host::isUp)) {
-            throw new AssertionError("some peer has not started");
-        }
-        isReached = true;
-        Set<String> before = contents(backend);
-        cluster.hosts().forEach(host -> host.upgrade(host.disk()));
-        cluster.startAll();
-        cluster.runUntilQuiet();
-        Set<String> after = contents(backend);
-        gone = before.stream().filter(line -> !after.contains(line)).collect(Collectors.toSet());
-        come = after.stream().filter(line -> !before.contains(line)).collect(Collectors.toSet());
+    /** What the network held once it had come to rest after the upgrade, if it got that far. */
+    @Nullable
+    Contents upgraded() {
+        return upgraded;
     }
 
-    private Verdict verdict() {
-        if (gone.isEmpty() && come.isEmpty()) {
-            return Verdict.SAME;
-        }
-        return nameless(gone).equals(nameless(come)) ? Verdict.RENAMED : Verdict.CHANGED;
-    }
-
-    private static List<String> nameless(Set<String> lines) {
-        return lines.stream()
-                .map(line -> line.replaceAll("placeholder \\p{XDigit}+", "?"))
-                .sorted()
-                .toList();
-    }
-
-    private String changes() {
-        return "gone " + gone.stream().sorted().toList() + "\ncome "
-                + come.stream().sorted().toList();
-    }
-
-    private static Set<String> contents(EngineBackend backend) {
-        Set<String> lines = new HashSet<>();
-        for (Host host : backend.cluster().hosts()) {
-            for (String table : host.tables().peer().tables().keySet()) {
-                host.tables()
-                        .rows(table)
-                        .values()
-                        .forEach(row -> lines.add(host.name() + "." + table
-                                + row.stream().map(Values::text).toList()));
+    /** Fails as the scenario does. Steps begin anew at an upgrade, so what is said of them is left out. */
+    void play() throws IOException {
+        List<Sentence> plot = scenario.plot();
+        Predicate<Sentence> isOfSteps = isOfSteps(backend, story);
+        scenario.play(story, backend, history, "upgraded", i -> {
+            Sentence sentence = plot.get(i);
+            if (i < point.sentence()) {
+                return sentence.head().matches("the (line|clock) .*");
             }
-            backend.held(host.name()).forEach(hold -> lines.add(host.name() + " holds " + hold.transaction()));
+            if (i == point.sentence()) {
+                recall(plot.subList(0, i));
+                upgrade();
+            }
+            return !restoresOldBackups(sentence) && !isOfSteps.test(sentence);
+        });
+    }
+
+    static Predicate<Sentence> isOfSteps(Backend backend, Story story) {
+        Phrases phrases = new Phrases();
+        new HistoryExpectations(phrases, backend, story, new History()).teach();
+        return sentence -> phrases.understand(sentence).isPresent();
+    }
+
+    /** Clients remember the placeholders that they have seen, and the answers that they have had. */
+    private void recall(List<Sentence> past) {
+        point.placeholders()
+                .forEach((peer, names) -> names.forEach((name, halves) -> story.at(peer)
+                        .placeholders()
+                        .put(name, new Value.Placeholder(halves.getFirst(), halves.getLast()))));
+        for (Sentence sentence : past) {
+            Matcher head = Pattern.compile("(\\w+) commits (\\w+)").matcher(sentence.head());
+            if (head.matches() && point.answers().get(head.group(2)) instanceof List<String> answer) {
+                story.committed(
+                        head.group(1),
+                        head.group(2),
+                        new Story.Commit(
+                                story.at(head.group(1)).edits(sentence.body()),
+                                new Outcome.Committed(answer.getFirst(), answer.getLast())));
+            }
         }
-        return lines;
+    }
+
+    private void upgrade() {
+        Cluster cluster = backend.cluster();
+        cluster.hosts().forEach(Host::kill);
+        cluster.runFor(point.nowMs() - cluster.nowMs());
+        point.disks().forEach((peer, disk) -> {
+            if (disk.isEmpty()) {
+                cluster.host(peer).wipe();
+            } else {
+                cluster.host(peer).upgrade(store(disk));
+            }
+        });
+        backend.befall(point.up().stream().sorted().toList(), Backend.Event.START);
+        backend.befall(point.frozen().stream().sorted().toList(), Backend.Event.FREEZE);
+        cluster.runUntilQuiet();
+        upgraded = Contents.of(backend);
+    }
+
+    private boolean restoresOldBackups(Sentence sentence) {
+        befallen(sentence, Backend.Event.BACK_UP).forEach(oldBackups::remove);
+        List<String> peers = befallen(sentence, Backend.Event.RESTORE);
+        if (peers.isEmpty() || !oldBackups.keySet().containsAll(peers)) {
+            return false;
+        }
+        peers.forEach(peer -> backend.cluster().host(peer).upgrade(store(requireNonNull(oldBackups.get(peer)))));
+        return true;
+    }
+
+    private static Store store(List<byte[]> keysAndValues) {
+        MemoryStore store = new MemoryStore();
+        store.write(Lists.partition(keysAndValues, 2).stream()
+                .map(pair -> new Store.Write(pair.getFirst(), pair.getLast()))
+                .toList());
+        store.sync();
+        return store;
     }
 }

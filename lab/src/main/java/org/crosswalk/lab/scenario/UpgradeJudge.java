@@ -1,0 +1,115 @@
+package org.crosswalk.lab.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.crosswalk.network.Network;
+
+/** Judges an upgrade at each point of a recording: by what the old release held there, and by the rest of the scenario. */
+final class UpgradeJudge {
+    enum Verdict {
+        /** Every row, placeholder and hold outlasted the upgrade, and the rest of the scenario passed. */
+        SAME,
+        /** Some placeholders show under other names, and the rest passed. */
+        RENAMED,
+        /** The releases differ on this scenario. The tables are as if this one had played it all, and the rest passed. */
+        AS_RETYPED,
+        /** The rest passed, but the tables are as neither release has them. */
+        CHANGED,
+        FAILED,
+        /** The old release fell short before that sentence, or this one fails the scenario without any upgrade. */
+        NOT_JUDGED;
+
+        boolean isBad() {
+            return this == CHANGED || this == FAILED;
+        }
+    }
+
+    record Result(int line, Verdict verdict, String detail) {}
+
+    private final Recording recording;
+    private final Scenario scenario;
+    private final Network network;
+
+    /** What this release holds before each sentence, if it plays them all. */
+    private final Map<Integer, Contents> retyped = new HashMap<>();
+
+    UpgradeJudge(Recording recording) throws IOException {
+        this.recording = recording;
+        scenario = new Scenario(Path.of(recording.name()), recording.text());
+        network = scenario.virtualNetwork();
+    }
+
+    /** @param duringFaults whether to take the points at which some peer is away, instead of the others */
+    List<Result> judge(boolean duringFaults) throws IOException {
+        List<Integer> sentences = UpgradePoint.sentencesOf(scenario.plot());
+        List<Recording.Point> points = retype(sentences) ? recording.points() : List.of();
+        List<Result> results = new ArrayList<>();
+        for (Recording.Point point : points) {
+            if (point.isWhole() != duringFaults) {
+                results.add(judge(point));
+            }
+        }
+        sentences.stream()
+                .skip(points.size())
+                .forEach(sentence -> results.add(new Result(line(sentence), Verdict.NOT_JUDGED, "")));
+        return results;
+    }
+
+    private int line(int sentence) {
+        return scenario.plot().get(sentence).line();
+    }
+
+    private boolean retype(List<Integer> sentences) throws IOException {
+        History history = new History();
+        EngineBackend backend = new EngineBackend(network, UpgradePoint.SEED, history);
+        Story story = new Story(network);
+        Predicate<Sentence> isOfSteps = UpgradePoint.isOfSteps(backend, story);
+        List<Sentence> plot = scenario.plot();
+        try {
+            scenario.play(story, backend, history, "retyped", i -> {
+                if (sentences.contains(i)) {
+                    backend.cluster().runUntilQuiet();
+                    retyped.put(i, Contents.of(backend));
+                }
+                return !isOfSteps.test(plot.get(i));
+            });
+            return true;
+        } catch (AssertionError _) {
+            return false;
+        }
+    }
+
+    private Result judge(Recording.Point point) throws IOException {
+        UpgradePoint playing = new UpgradePoint(scenario, network, point);
+        Verdict verdict;
+        String detail = "";
+        try {
+            playing.play();
+            verdict = compare(point, requireNonNull(playing.upgraded()));
+        } catch (AssertionError e) {
+            verdict = Verdict.FAILED;
+            detail = e.getMessage() + "\n";
+        }
+        if (playing.upgraded() instanceof Contents after) {
+            detail += "gone " + point.contents().without(after) + "\ncome " + after.without(point.contents());
+        }
+        return new Result(line(point.sentence()), verdict, detail);
+    }
+
+    private Verdict compare(Recording.Point point, Contents after) {
+        if (after.nameless().equals(point.contents().nameless())) {
+            return after.equals(point.contents()) ? Verdict.SAME : Verdict.RENAMED;
+        }
+        return after.timeless()
+                        .equals(requireNonNull(retyped.get(point.sentence())).timeless())
+                ? Verdict.AS_RETYPED
+                : Verdict.CHANGED;
+    }
+}
