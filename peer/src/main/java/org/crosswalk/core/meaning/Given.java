@@ -16,8 +16,12 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
         return source == 0;
     }
 
-    @Override
-    public boolean equals(Object other) {
+    /** Whether it updates the row that its match came from. */
+    boolean isReturn() {
+        return !claim.exists() && claim.flags() == 0 && head != Plan.SCOUT;
+    }
+
+@Override public boolean equals(Object other) {
         return this == other
                 || (other instanceof Given g
                         && peer == g.peer

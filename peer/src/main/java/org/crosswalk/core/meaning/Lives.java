@@ -13,7 +13,9 @@ final class Lives {
 
     private static final int IDLE_BIRTHS = 32;
 
-    private final State state;
+    private static final int MOST_ARRIVALS = 8;
+
+private final State state;
     private final Rel rel;
     private final List<Statement> inputs;
     private final List<Mark> marks;
@@ -148,6 +150,10 @@ final class Lives {
         Life former = first != null && first.isLive() ? first : null;
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.since = former != null ? former.since : state.txn;
+if (first != null) {
+Stamps all = first.isLive() || !first.isMoved() ? first.arrivals : first.arrivals.with(Stamps.of(first.since));
+life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
+}
         if (former != null) {
             life.homes = former.homes;
             life.route = former.route;
@@ -185,6 +191,7 @@ final class Lives {
         ghost.homes = old.homes;
         ghost.route = old.route;
         ghost.since = old.since;
+ghost.arrivals = old.arrivals;
         ghost.left = Tau.min(old.left, state.txn);
         ghost.statements = new ArrayList<>();
         for (Statement input : inputs) {

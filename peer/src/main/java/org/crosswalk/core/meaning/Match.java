@@ -93,7 +93,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     private List<Image> find(Join.Step step, List<Value> values, Tables tables) {
         List<Image> live = tables.find(step.access(), values);
         live = join.rule.deduces ? Deduction.asSpelled(live, tables) : live;
-        boolean isMissing = join.rule.isImplied[step.atom()]
+        boolean isMissing = join.lingers[step.atom()]
                 && (step.access().isKey()
                         ? live.isEmpty()
                         : live.stream()

@@ -49,10 +49,17 @@ final class News {
         }
         for (Target.Formula formula : target.formulas) {
             if (formula != null && formula.place() != target.place()) {
-                send(formula, isReturn ? destination.homeOf(formula, to) : to);
+                Address row = isReturn ? destination.homeOf(formula, to) : to;
+if (speaker.lapses.reach(target, row, formula.column())) {
+send(formula, row);
+}
             }
         }
-        if (destination.kind() == Destination.Kind.MOVE) {
+        boolean maySendKey = false;
+for (int column : target.identity) {
+maySendKey |= target.formulas[column].place() == target.place() && speaker.lapses.reach(target, to, column);
+}
+if (maySendKey && destination.kind() == Destination.Kind.MOVE) {
             sendKey(to);
         }
         return said;

@@ -148,7 +148,7 @@ public final class Plan {
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);
             rel.mayBeUnknown[c] = atlas.mayBeUnknown(rel.id, c);
-            rel.isRead[c] = rel.mayBeUnknown[c];
+            rel.isRead[c] = rel.mayBeUnknown[c] || isBesideAPlaceholder(rel, c);
             rel.speaksHere |= rel.mayBeUnknown[c];
             if (rel.mayBeUnknown[c] && rel.keyPlace[c] >= 0 && !rel.isReference[c]) {
                 byIds.add(rel.access(List.of(c)));
@@ -177,7 +177,12 @@ public final class Plan {
         strays.getLast().isWatched = false;
     }
 
-    private static List<Value> offeredValues(State state) {
+    /** Whether it may be in the key of a placeholder parent. */
+private static boolean isBesideAPlaceholder(Rel rel, int column) {
+return rel.table.foreignKeys().stream().anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
+}
+
+private static List<Value> offeredValues(State state) {
         List<Value> values = new ArrayList<>();
         state.marks.forEach(mark -> values.add(mark.cell().value()));
         state.inputs.stream()

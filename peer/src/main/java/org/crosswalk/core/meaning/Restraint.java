@@ -31,15 +31,7 @@ final class Restraint {
             return bounded(wanted, last);
         }
         Said said = bounded(paced(wanted, last, round, lag), last);
-        return new Said(
-                said.claims(),
-                said.earlier(),
-                said.erasures(),
-                said.told(),
-                said.stoppedAt(),
-                said.flips(),
-                said.withheld(),
-                lag);
+        return said.restrained(said.flips(), lag);
     }
 
     /** What rested on a deduction that is taken back now, and is deeper by n, is gone in n rounds. */
@@ -68,7 +60,7 @@ final class Restraint {
                 speaker.alarm = speaker.alarm == 0 ? due : Math.min(speaker.alarm, due);
             }
         }
-        return new Said(ripe, wanted.earlier(), wanted.erasures(), wanted.told(), wanted.stoppedAt(), 0, 0);
+        return wanted.saying(ripe, wanted.erasures());
     }
 
     private static boolean isDeduced(Given given) {
@@ -82,7 +74,7 @@ final class Restraint {
     private Said bounded(Said wanted, Said last) {
         if ((last.claims().isEmpty() && last.flips() < MOST_FLIPS)
                 || wanted.claims().equals(last.claims())) {
-            return flipped(wanted, last.flips());
+            return wanted.restrained(last.flips(), 0);
         }
         Map<Object, Given> next = new HashMap<>();
         wanted.claims().forEach(given -> next.put(Speaker.place(given), given));
@@ -91,7 +83,7 @@ final class Restraint {
                     .anyMatch(was -> canFlip(was)
                             && !(next.get(Speaker.place(was)) instanceof Given is
                                     && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
-            return flipped(wanted, last.flips() + (takesBack ? 1 : 0));
+            return wanted.restrained(last.flips() + (takesBack ? 1 : 0), 0);
         }
         // From here on its claims can only deepen or end.
         List<Given> kept = last.claims().stream()
@@ -110,27 +102,13 @@ final class Restraint {
 
     /** It stays so until what it would say changes in a later transaction. */
     private Said withholding(Said wanted, List<Given> kept, List<Given> passed, int flips) {
-        if (kept.equals(wanted.claims())) {
-            return new Said(kept, wanted.earlier(), passed, speaker.told(), wanted.stoppedAt(), flips, 0);
+        Said said = wanted.saying(kept, passed).restrained(flips, 0);
+if (kept.equals(wanted.claims())) { return said;
         }
         int mapping = wanted.claims().stream()
                 .mapToInt(given -> given.head() / Plan.HEADS - 1)
                 .reduce(0, Math::max);
-        return new Said(
-                kept,
-                wanted.earlier(),
-                passed,
-                wanted.told(),
-                mapping,
-                flips,
-                fingerprint(speaker.wanted(kept, wanted.earlier())));
-    }
-
-    private static Said flipped(Said said, int flips) {
-        return flips == 0
-                ? said
-                : new Said(said.claims(), said.earlier(), said.erasures(), said.told(), said.stoppedAt(), flips, 0);
-    }
+        return said.withholding(mapping, fingerprint(speaker.wanted(said))); }
 
     private static int fingerprint(Said said) {
         return said.claims().hashCode() | 1;

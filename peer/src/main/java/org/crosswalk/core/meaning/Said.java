@@ -20,6 +20,7 @@ import org.crosswalk.value.Value;
  * @param earlier the last few returns that it no longer gives. An undo can bring one back
  * @param erasures the deletes and NULLs that it passes on in this transaction
  * @param told the placeholders that it has ever copied to each peer
+ * @param lapses the transactions that ended the matches whose corrections it still sends
  * @param stoppedAt the mapping at which it has stopped the chase, or -1
  * @param flips how often it has taken back a claim in this transaction
  * @param withheld if it has flipped too often, the hash of what it would say instead; else 0
@@ -30,20 +31,7 @@ public record Said(
         List<Given> earlier,
         List<Given> erasures,
         List<Told> told,
-        int stoppedAt,
-        int flips,
-        int withheld,
-        int lag) {
-    Said(
-            List<Given> claims,
-            List<Given> earlier,
-            List<Given> erasures,
-            List<Told> told,
-            int stoppedAt,
-            int flips,
-            int withheld) {
-        this(claims, earlier, erasures, told, stoppedAt, flips, withheld, 0);
-    }
+        Stamps lapses, int stoppedAt, int flips, int withheld, int lag) {
 
     public record Told(int peer, Value placeholder) {}
 
@@ -52,13 +40,23 @@ public record Said(
         void accept(Given given, int kind, Claim body);
     }
 
-    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), -1, 0, 0);
+    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), Stamps.NONE, -1, 0, 0, 0);
+
+    Said saying(List<Given> others, List<Given> passed) {
+        return new Said(others, earlier, passed, told, lapses, stoppedAt, flips, withheld, lag);
+    }
+
+    Said restrained(int flipped, int lagging) {
+        return flipped == flips && lagging == lag ? this : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flipped, withheld, lagging);
+    }
+
+    Said withholding(int mapping, int hash) {
+        return new Said(claims, earlier, erasures, told, lapses, mapping, flips, hash, lag);
+    }
 
     /** What the next transaction finds. */
     public Said settled() {
-        return erasures.isEmpty() && flips == 0 && lag == 0
-                ? this
-                : new Said(claims, earlier, List.of(), told, stoppedAt, 0, withheld);
+        return (erasures.isEmpty() ? this : saying(claims, List.of())).restrained(0, 0);
     }
 
     /** Gives the events that lead from this to the next. The births that are {@code dead} were deleted at their origin. */
@@ -107,7 +105,7 @@ public record Said(
                 .toList();
         return kept.size() == claims.size()
                 ? this
-                : new Said(kept, earlier, erasures, told, stoppedAt, flips, withheld, lag);
+                : saying(kept, erasures);
     }
 
     /** Whether one of the other's supports round a recursion is gone, or is deeper. */
@@ -144,7 +142,7 @@ public record Said(
                 packing.write(out.fixed32(given.line()).fixed32(given.source()), given.claim());
             }
         }
-        return out.list(told, one -> out.number(one.peer).value(one.placeholder));
+        return out.list(told, one -> out.number(one.peer).value(one.placeholder)).taus(lapses.stream().toArray(Tau[]::new));
     }
 
     public static Said read(Decoder in, Tau txn) {
@@ -164,7 +162,7 @@ public record Said(
                 in.list(given),
                 in.list(given),
                 in.list(given),
-                in.list(() -> new Told(in.integer(), in.value())),
+                in.list(() -> new Told(in.integer(), in.value())), new Stamps(in.taus()),
                 stoppedAt,
                 flips & 63,
                 withheld,

@@ -49,6 +49,9 @@ public final class Speaker {
     Observer observer = Observer.NONE;
 
     final Rules rules;
+    Lapses lapses = new Lapses(this, List.of());
+
+final Rules rules;
     final boolean isLocal;
     private List<Given> claims = List.of();
     private final Map<Object, Integer> places = new HashMap<>();
@@ -86,30 +89,31 @@ public final class Speaker {
                 : Doubt.NONE;
         isDoubted = round < doubt.until() && doubt.until() < plan.atlas.lastRound;
         alarm = isDoubted ? doubt.until() : 0;
-        Said wanted = wanted(settled.claims(), settled.earlier());
+        Said wanted = wanted(settled);
         return new Restraint(this).apply(wanted, last, round, doubt);
     }
 
     /** What it says must be what it would say again, having said it. */
-    Said wanted(List<Given> said, List<Given> earlier) {
+    Said wanted(Said before) {
         if (rel == plan.keyedEdits) {
             KeyedEdit.speak(this);
-            return new Said(List.of(), List.of(), List.copyOf(erasures), told, -1, 0, 0);
-        }
-        speak(said, earlier);
+            return Said.NOTHING.saying(List.of(), List.copyOf(erasures)); }
+List<Given> said = before.claims();
+List<Given> earlier = before.earlier();
+speak(said, earlier, before.lapses());
         for (int turn = 0;
                 turn < MOST_TURNS
                         && hasRecalled
                         && !both(claims, superseded(said, earlier)).equals(memory);
                 turn++) {
-            speak(claims, superseded(said, earlier));
+            speak(claims, superseded(said, earlier), lapses.needed());
         }
         if (rel.isHeeded(txn)) {
             isErasing = true;
             speakFor(tables.before(txn));
             isErasing = false;
         }
-        return new Said(claims, superseded(said, earlier), List.copyOf(erasures), told, stoppedAt, 0, 0);
+        return new Said(claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.needed(), stoppedAt, 0, 0, 0);
     }
 
     static List<Given> both(List<Given> some, List<Given> others) {
@@ -121,15 +125,15 @@ public final class Speaker {
     private List<Given> superseded(List<Given> said, List<Given> earlier) {
         List<Given> returns = List.of();
         for (Given given : both(said, earlier)) {
-            boolean isReturn = !given.claim().exists() && given.claim().flags() == 0 && given.head() != Plan.SCOUT;
-            returns = (isReturn || isComputedAnew(given)) && returns.size() < MOST_EARLIER && !claims.contains(given)
+            returns = (given.isReturn() || isComputedAnew(given)) && returns.size() < MOST_EARLIER && !claims.contains(given)
                     ? State.plus(returns, given)
                     : returns;
         }
         return returns;
     }
 
-    private void speak(List<Given> said, List<Given> earlier) {
+    private void speak(List<Given> said, List<Given> earlier, Stamps lapsed) {
+lapses = new Lapses(this, said);
         memory = both(said, earlier);
         standing = said.size();
         claims = new ArrayList<>();
@@ -142,6 +146,7 @@ public final class Speaker {
             return;
         }
         Image row = speakFor(tables);
+lapses.recall(lapsed);
         for (Given name : names) {
             if (claims.stream()
                     .noneMatch(given -> given.head() == name.head()
@@ -178,7 +183,7 @@ public final class Speaker {
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
         if (driver != null) {
             for (Join join : rules.joins(driver, isLocal, now)) {
-                for (Match match : mayLinger && !join.rule.isImplied[join.rule.driver]
+                for (Match match : mayLinger && !join.lingers[join.rule.driver]
                         ? List.<Match>of()
                         : new Matches(this).of(join, driver, now)) {
                     for (Target target : join.rule.targets) {

@@ -120,11 +120,10 @@ public final class Tables {
                     parts.add(ghost);
                 }
             }
-            if (life.isMoved()
-                    && predecessor(rel, parts.get(p)) instanceof Image.Piece earlier
-                    && !contains(parts, earlier)) {
-                parts.add(earlier);
-            }
+            for (int i = life.isMoved() ? life.arrivals.size() : -1; i >= 0; i--) {
+Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
+if (predecessor(rel, parts.get(p), came) instanceof Image.Piece earlier && !contains(parts, earlier)) { parts.add(earlier); }
+}
         }
     }
 
@@ -135,7 +134,7 @@ public final class Tables {
     }
 
     /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */
-    Image.@Nullable Piece predecessor(Rel rel, Image.Piece moved) {
+    Image.@Nullable Piece predecessor(Rel rel, Image.Piece moved, Tau came) {
         Image.Piece best = null;
         long most = -1;
         for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
@@ -145,7 +144,7 @@ public final class Tables {
                 long alike = IntStream.range(0, key.size())
                         .filter(i -> key.get(i).equals(moved.key().get(i)))
                         .count();
-                if (old.left.equals(moved.life().since)
+                if (old.left.equals(came)
                         && old.birth.equals(moved.life().birth)
                         && rel.isListedByBirth(old)
                         && alike >= most) {

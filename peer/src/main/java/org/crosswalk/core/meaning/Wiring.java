@@ -2,10 +2,14 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +58,12 @@ final class Wiring {
     /** The heads on a cycle that compute a value from several. */
     final BitSet computing = new BitSet();
 
-    private final Plan plan;
+    private final Map<Integer, Integer> tablesOfHeads = new HashMap<>();
+private final Map<Integer, Integer> peersOfTables = new HashMap<>();
+
+private final SetMultimap<Target, Integer> approvals = HashMultimap.create();
+
+private final Plan plan;
     private final Atlas atlas;
     private final List<Rule> rules = new ArrayList<>();
 
@@ -91,9 +100,11 @@ final class Wiring {
         int peer = plan.peer(rule.mapping.target());
         Rel driver = rel(rule, rule.driver);
         for (Target target : rule.targets) {
-            target.complete(peer, atlas, sameWay(target, requireNonNull(byTable.get(target.table))));
+            List<Target> sameWay = sameWay(target, requireNonNull(byTable.get(target.table)));
+target.complete(peer, atlas, sameWay);
             driver.isEager |= peer != plan.self && atlas.recursion.paces(target.id);
             noteTarget(target);
+noteApprovals(target, sameWay);
             noteInheritor(target);
         }
         noteReads(rule);
@@ -132,7 +143,19 @@ final class Wiring {
         circling.set(rel.index, circles || circling.get(rel.index));
     }
 
-    private void noteTarget(Target target) {
+    /** The table that one of this peer's heads writes, or -1 if it was dropped. */
+int tableOf(int head) {
+return tablesOfHeads.getOrDefault(head, -1);
+}
+
+/** The peer of a table that this one writes, or else -1. */
+int peerOf(int table) {
+return peersOfTables.getOrDefault(table, -1);
+}
+
+private void noteTarget(Target target) {
+tablesOfHeads.put(target.id, target.table);
+peersOfTables.put(target.table, target.peer);
         if (!atlas.recursion.deduces(target.id)) {
             Rel anchor = rel(target.rule, target.anchor);
             anchor.targets = plus(anchor.targets, target.table);
@@ -144,7 +167,17 @@ final class Wiring {
         }
     }
 
-    private void noteInheritor(Target target) {
+    /** Whether a body atom is a guard that the same rows can also get round, by another mapping. It then only approves some values. */
+boolean isApproval(Target target, int atom) {
+return approvals.containsEntry(target, atom);
+}
+
+private void noteApprovals(Target target, List<Target> sameWay) {
+target.rule.atoms().filter(atom -> target.isGuard[atom] && sameWay.stream().anyMatch(other ->  !Ints.contains(other.rule.tables, target.rule.tables[atom])))
+.forEach(atom -> approvals.put(target, atom));
+}
+
+private void noteInheritor(Target target) {
         Arrays.stream(target.formulas)
                 .filter(Objects::nonNull)
                 .flatMap(formula -> formula.owners().stream())
