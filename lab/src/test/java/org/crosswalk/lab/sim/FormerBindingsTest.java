@@ -11,11 +11,9 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** North fills in a wrong passport for a student, and corrects it. South is sent the students who visit it. */
-@Tag("both")
 class FormerBindingsTest implements Observer {
     private static final String VISITORS =
             "mapping b: north.student(nr: s, passport: p), north.visit(student: s) -> south.visitor(id: s, passport: p).";

@@ -42,78 +42,60 @@ class HiddenDeleteTest implements Observer {
         cluster.runUntilQuiet();
     }
 
-    @Test
-    void anExamWaitsForTheDelete() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2_000})
+    void examsAreAnsweredAtOnceAndEndWithoutResults(int exams) {
         cluster.host("west").lag(1_500);
         close(delete(at("north", "course"), 1), 300);
-        assertThat(msToEnterAnExam()).isLessThan(3_000);
-        assertThat(wrongReads).isEmpty();
+        assertThat(msToEnterExams(exams)).isLessThan(200);
+        assertThat(atSouth("course")).isOne();
+        requireNoResultsInTheEnd(exams);
     }
 
     @Test
-    void andForAnUpdateAndLaterEditsKeepTheirPlace() {
+    void soTheyAreIfAnUpdateClosesTheCourse() {
         cluster.host("west").lag(1_500);
         close(update(at("north", "course"), 1, 1, "closed"), 300);
-        cluster.submit("south", null, List.of(insert(at("south", "exam"), 7, 1)), _ -> {});
-        assertThat(cluster.commit("south", null, List.of(delete(at("south", "exam"), 7))))
-                .isInstanceOf(Outcome.Committed.class);
-        assertThat(wrongReads).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1_500, 60_000})
-    void aLargeImportWaitsInTheSameWay(int lagMs) {
-        cluster.host("west").lag(lagMs);
-        cluster.host("north").engine().took(3_000);
-        close(delete(at("north", "course"), 1), 300);
-        List<Edit> exams = IntStream.range(0, 2_000)
-                .mapToObj(id -> insert(at("south", "exam"), id, 1))
-                .toList();
-        long startMs = cluster.nowMs();
-
-        assertThat(cluster.commit("south", null, exams)).isInstanceOf(Outcome.Committed.class);
-        assertThat(cluster.nowMs() - startMs).isBetween(Math.min(lagMs - 500L, 4_000), 6_000L);
-        assertThat(lagMs < 4_000 ? wrongReads : List.of()).isEmpty();
+        assertThat(msToEnterExams(1)).isLessThan(200);
+        requireNoResultsInTheEnd(1);
     }
 
     @Test
-    void itWaitsFourSecondsAtMost() {
-        cluster.host("west").lag(60_000);
-        cluster.host("north").engine().took(3_000);
-        close(delete(at("north", "course"), 1), 300);
-        assertThat(msToEnterAnExam()).isBetween(4_000L, 4_200L);
-    }
-
-    @Test
-    void norWithNoConnection() {
-        cluster.host("west").lag(60_000);
-        cluster.host("north").engine().took(3_000);
-        close(delete(at("north", "course"), 1), 300);
-        cluster.host("south").setOffline(true);
-        cluster.runFor(50);
-        assertThat(msToEnterAnExam()).isLessThan(200);
-    }
-
-    @Test
-    void andNotAtAllForWhatWaitsForAPeer() {
+    void andIfTheDeleteWaitsForAPeer() {
         cluster.host("west").kill();
         close(delete(at("north", "course"), 1), 3_000);
-        assertThat(msToEnterAnExam()).isLessThan(200);
+        assertThat(msToEnterExams(1)).isLessThan(200);
+        cluster.host("west").start();
+        requireNoResultsInTheEnd(1);
     }
 
     @Test
-    @ExpectedToFail("an own edit leaves out what a delete would end that waits for an absent peer")
-    void inAnOutageItStillGetsItsResult() {
-        andNotAtAllForWhatWaitsForAPeer();
-        assertThat(wrongReads).isEmpty();
+    @ExpectedToFail("an own edit leaves out what an earlier transaction ends that is still hidden")
+    void anExamHasItsResultWhileItsCourseShows() {
+        cluster.host("west").lag(1_500);
+        close(delete(at("north", "course"), 1), 300);
+        msToEnterExams(1);
+        assertThat(atSouth("result")).isEqualTo(atSouth("course"));
     }
 
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         boolean isOpen = tables.rows("course").values().stream().anyMatch(row -> row.contains(Networks.value("open")));
-        if (tables.rows("result").size() != (isOpen ? tables.rows("exam").size() : 0)) {
+        if (tables.rows("result").size() > (isOpen ? tables.rows("exam").size() : 0)) {
             wrongReads.add(peer + " in step " + step.number());
         }
+    }
+
+    private void requireNoResultsInTheEnd(int exams) {
+        cluster.runUntilQuiet();
+        assertThat(atSouth("exam")).isEqualTo(exams);
+        assertThat(atSouth("notice")).isOne();
+        assertThat(atSouth("result")).isZero();
+        assertThat(wrongReads).isEmpty();
+    }
+
+    private int atSouth(String table) {
+        return cluster.host("south").read().rows(table).size();
     }
 
     private void close(Edit edit, long agoMs) {
@@ -121,10 +103,12 @@ class HiddenDeleteTest implements Observer {
         cluster.runFor(agoMs);
     }
 
-    private long msToEnterAnExam() {
+    private long msToEnterExams(int count) {
+        List<Edit> exams = IntStream.range(0, count)
+                .mapToObj(id -> insert(at("south", "exam"), id, 1))
+                .toList();
         long startMs = cluster.nowMs();
-        assertThat(cluster.commit("south", null, List.of(insert(at("south", "exam"), 7, 1))))
-                .isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.commit("south", null, exams)).isInstanceOf(Outcome.Committed.class);
         return cluster.nowMs() - startMs;
     }
 

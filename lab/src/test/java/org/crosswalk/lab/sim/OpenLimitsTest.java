@@ -43,7 +43,6 @@ class OpenLimitsTest {
     }
 
     @Test
-    @ExpectedToFail("a transaction of 2,000 edits is stamped ahead of the clock")
     void aLaterEditBeatsALargeTransaction() {
         assertThat(gradeAfterAConflictWithASheetOf(2_000)).isEqualTo(value(9));
     }
@@ -54,7 +53,6 @@ class OpenLimitsTest {
     }
 
     @Test
-    @ExpectedToFail("many stuck messages are told only to the peers that have had something of their origin")
     void aLargeOutageIsListedAtAPeerThatHasHadNothing() {
         assertThat(listedAtSouthOf(100)).isEqualTo(100);
     }

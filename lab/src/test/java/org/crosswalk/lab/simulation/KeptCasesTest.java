@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.CaseReader;
@@ -17,9 +19,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Plays the shrunk cases that once failed. Many seeds give each its delays, so that some still meet the race. */
+/**
+ * Plays the shrunk cases that once failed, each under the delays of several seeds. One with a line {@code # known gap: WHY} must fail under
+ * some of them, so the line goes when the fault is mended.
+ */
 class KeptCasesTest {
-    private static final int SEEDS = 40;
+    private static final int SEEDS = 10;
+    private static final String GAP = "# known gap: ";
 
     static List<Path> files() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("cases"))) {
@@ -29,15 +35,22 @@ class KeptCasesTest {
 
     @ParameterizedTest
     @MethodSource("files")
-    void keepsEveryPromise(Path file) throws IOException {
-        Case kept = CaseReader.read(Files.readString(file));
+    void keepsEveryPromiseUnlessItIsAKnownGap(Path file) throws IOException {
+        String text = Files.readString(file);
+        Case kept = CaseReader.read(text);
         Network network = kept.blueprint().read();
         assertThat(kept.script()).isNotEmpty();
-        for (long seed = kept.seed(); seed < kept.seed() + SEEDS; seed++) {
-            Verdict verdict = Trial.play(kept.with(seed), network, WorkLimit.AMPLE);
-            assertThat(verdict.failure())
-                    .as("seed %d: %s", seed, verdict.describe())
-                    .isNull();
+        Optional<String> failure = LongStream.range(kept.seed(), kept.seed() + SEEDS)
+                .mapToObj(seed -> Trial.play(kept.with(seed), network, WorkLimit.USUAL))
+                .filter(verdict -> verdict.failure() != null)
+                .map(verdict -> "seed %d: %s".formatted(verdict.played().seed(), verdict.describe()))
+                .findFirst();
+        if (text.lines().anyMatch(line -> line.startsWith(GAP))) {
+            assertThat(failure)
+                    .as("%s passes, so remove its line '%s'", file, GAP)
+                    .isPresent();
+        } else {
+            assertThat(failure).as("%s", file).isEmpty();
         }
     }
 

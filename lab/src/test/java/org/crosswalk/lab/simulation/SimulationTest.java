@@ -43,10 +43,19 @@ class SimulationTest {
     }
 
     @Test
-    void undosMeanWhatTheReferenceSays() {
+    void undosKeepEveryPromise() {
         Set<Feature> allowed = EnumSet.range(Feature.COMPOSITES, Feature.CRASHES);
         allowed.addAll(Set.of(Feature.CYCLES, Feature.FILTERS, Feature.CONVERSIONS));
         requirePasses(60, new Menu(allowed, Set.of(Feature.UNDOS)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EXPRESSIONS", "FAILING_CONDITIONS"})
+    void soDoTheMappingsThatAreDrawnOnRequest(Feature feature) {
+        Menu calm = Menu.without(
+                        Feature.WIPES, Feature.RESTORES, Feature.HOT_ROWS, Feature.CAMPUSES, Feature.INVENTED_IDS)
+                .unstaged();
+        requirePasses(60, new Menu(calm.allowed(), Set.of(feature)));
     }
 
     @Test
@@ -75,7 +84,7 @@ class SimulationTest {
                 7016572, // The same round a cycle, where some peer gives ranks.
                 3015962 // An echo that could not be computed passes in a table.
             })
-    void rareCasesMeanWhatTheReferenceSays(long seed) {
+    void rareCasesKeepEveryPromise(long seed) {
         Verdict verdict = Trial.play(seed, Menu.without().unstaged());
         assertNull(verdict.failure(), verdict::describe);
     }
@@ -86,8 +95,8 @@ class SimulationTest {
                 3092579, // Many placeholders are all bound to each other at once.
                 7075779 // A text grows on a cycle that also invents.
             })
-    void knotsMeanWhatTheReferenceSays(long seed) {
-        rareCasesMeanWhatTheReferenceSays(seed);
+    void knotsKeepEveryPromise(long seed) {
+        rareCasesKeepEveryPromise(seed);
     }
 
     /** Its iterations are of the cheapest kind, so five seconds have room for more of them. */

@@ -69,7 +69,8 @@ final class Claimant {
             sendFailure(key.size());
         } else if (provenance.stopsTheChase()) {
             speaker.stop(target.rule);
-        } else if (destination.find(key) instanceof Address to && (isReturn() || (!provenance.restsOn(key) && !speaker.lapses.isRecalling()))) {
+        } else if (destination.find(key) instanceof Address to
+                && (isReturn() || (!provenance.restsOn(key) && !speaker.lapses.isRecalling()))) {
             translation.isReturn = isReturn();
             if (speaker.isErasing) {
                 passErasures(to);

@@ -158,7 +158,8 @@ final class Directory {
             return chosen;
         } else if (state.live(rel) instanceof Life life
                 && life.isMoved()
-                && unbound.predecessor(rel, new Image.Piece(speaker.key, life), life.since) instanceof Image.Piece earlier
+                && unbound.predecessor(rel, new Image.Piece(speaker.key, life), life.since)
+                        instanceof Image.Piece earlier
                 && Unknown.CODE.is(earlier.key().getFirst())) {
             return before.binding.local(earlier.key().getFirst());
         }
@@ -220,18 +221,27 @@ final class Directory {
             Cell found = unbound.binding
                     .offer(holder.support().support().with(idOf(holder), Cell.Kind.ENTERED))
                     .seeing(holder.life().birth);
-            speaker.bind(plan.self, id, Binding.FOUND, own == null ? found : asKnownBy(found, own, holder), speaker.source(Binding.FOUND)); } }
+            speaker.bind(
+                    plan.self,
+                    id,
+                    Binding.FOUND,
+                    own == null ? found : asKnownBy(found, own, holder),
+                    speaker.source(Binding.FOUND));
+        }
+    }
 
-/** A peer that both rows have come from finds by itself that they are one. If it were told, that echo would outlive its reason. */
-private Cell asKnownBy(Cell found, Image one, Image other) {
-Route route = found.route();
-for (int table : rel.targets) {
-if (plan.atlas.naming(table) != null && one.support().route().has(table) && other.support().route().has(table)) {
-route = route.plus(Route.place(plan.atlas.idOfBindings(plan.wiring.peerOf(table)), Binding.OFFER));
-}
-}
-return found.by(route, found.taint()).seeing(found.saw());
-}
+    /** A peer that both rows have come from finds by itself that they are one. If it were told, that echo would outlive its reason. */
+    private Cell asKnownBy(Cell found, Image one, Image other) {
+        Route route = found.route();
+        for (int table : rel.targets) {
+            if (plan.atlas.naming(table) != null
+                    && one.support().route().has(table)
+                    && other.support().route().has(table)) {
+                route = route.plus(Route.place(plan.atlas.idOfBindings(plan.wiring.peerOf(table)), Binding.OFFER));
+            }
+        }
+        return found.by(route, found.taint()).seeing(found.saw());
+    }
 
     private Value idOf(Image row) {
         return row.values()[rel.key[0]];

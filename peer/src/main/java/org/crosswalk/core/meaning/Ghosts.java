@@ -52,15 +52,17 @@ final class Ghosts {
     }
 
     /** The matches that a row had before this transaction go on sending corrections. */
-void speakAsBefore(Tau txn) {
-Tables then = tables.before(txn);
-if (then.row(rel, speaker.key, true) instanceof Image row && tables.current(row) instanceof Image current) {
-Image last = then.resolved(lessUndone(row, current));
-speaker.rules.joins(last, isLocal, then).forEach(join -> recall(tables, then, then, join, last, last.life()));
-}
-}
+    void speakAsBefore(Tau txn) {
+        Tables then = tables.before(txn);
+        if (then.row(rel, speaker.key, true) instanceof Image row && tables.current(row) instanceof Image current) {
+            Image last = then.resolved(lessUndone(row, current));
+            speaker.rules
+                    .joins(last, isLocal, then)
+                    .forEach(join -> recall(tables, then, then, join, last, last.life()));
+        }
+    }
 
-private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {
+    private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {
         for (Match match : !join.rule.deduces && (plan.atlas.isCyclic(join.rule) || speaker.isErasing)
                 ? Match.all(join, row, then, spare)
                 : List.<Match>of()) {
@@ -82,21 +84,35 @@ private void recall(Tables now, Tables then, Tables spare, Join join, Image row,
     }
 
     /** Its rows only lose what has been undone. Null if that ends it, or if it has been withdrawn. */
-    private @Nullable Match updated(Tables now, Tables then, Match match, Target target, Life ghost) { int start = match.join().start;
+    private @Nullable Match updated(Tables now, Tables then, Match match, Target target, Life ghost) {
+        int start = match.join().start;
         Image[] rows = match.rows().clone();
-        for (int atom = 0; atom < rows.length; atom++) { Image current = atom == start ? null : now.current(rows[atom]); if (plan.wiring.isApproval(target, atom) && rows[atom].own() != null && (current == null || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) { return null; } else if (current != null) { rows[atom] = then.resolved(lessUndone(rows[atom], current)); } }
-return speaker.lapses.isRecalling() && isWithdrawn(now, match, target) ? null : match.seenAs(rows); }
+        for (int atom = 0; atom < rows.length; atom++) {
+            Image current = atom == start ? null : now.current(rows[atom]);
+            if (plan.wiring.isApproval(target, atom)
+                    && rows[atom].own() != null
+                    && (current == null
+                            || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
+                return null;
+            } else if (current != null) {
+                rows[atom] = then.resolved(lessUndone(rows[atom], current));
+            }
+        }
+        return speaker.lapses.isRecalling() && isWithdrawn(now, match, target) ? null : match.seenAs(rows);
+    }
 
-/** Whether a filter rejects it now, for a value that has not come from the target. So a mark that is a draft again leaves home. */
-private static boolean isWithdrawn(Tables now, Match match, Target target) {
-Image[] rows = match.rows().clone();
-for (Spot spot : target.tested) {
-if (now.current(rows[spot.atom()]) instanceof Image current && current.life().isLive() && !current.winner(spot.column()).route().touches(target.table)) {
-rows[spot.atom()] = rows[spot.atom()].withCellsOf(current, new int[] {spot.column()});
-}
-}
-return match.seenAs(rows) == null;
-}
+    /** Whether a filter rejects it now, for a value that has not come from the target. So a mark that is a draft again leaves home. */
+    private static boolean isWithdrawn(Tables now, Match match, Target target) {
+        Image[] rows = match.rows().clone();
+        for (Spot spot : target.tested) {
+            if (now.current(rows[spot.atom()]) instanceof Image current
+                    && current.life().isLive()
+                    && !current.winner(spot.column()).route().touches(target.table)) {
+                rows[spot.atom()] = rows[spot.atom()].withCellsOf(current, new int[] {spot.column()});
+            }
+        }
+        return match.seenAs(rows) == null;
+    }
 
     private static Image lessUndone(Image frozen, Image current) {
         List<List<Cell>> cells = new ArrayList<>(frozen.cells());

@@ -21,7 +21,8 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
         return !claim.exists() && claim.flags() == 0 && head != Plan.SCOUT;
     }
 
-@Override public boolean equals(Object other) {
+    @Override
+    public boolean equals(Object other) {
         return this == other
                 || (other instanceof Given g
                         && peer == g.peer

@@ -45,9 +45,9 @@ final class Join {
     /** For each body atom, whether each column of its key stands in the head. */
     final boolean[][] isKeySelected;
     /** For each body atom, whether it is still joined once its row has lost its support. */
-final boolean[] lingers;
+    final boolean[] lingers;
 
-/** Null unless a guard's constant picks this rule. */
+    /** Null unless a guard's constant picks this rule. */
     @Nullable
     Switch guard;
 
@@ -66,8 +66,11 @@ final boolean[] lingers;
         rule.mapping.conditions().forEach(this::findEquations);
         isKeySelected = rule.body.stream().map(this::selectedOfKey).toArray(boolean[][]::new);
         lingers = new boolean[rule.body.size()];
-rule.atoms().forEach(atom -> lingers[atom] = rule.isImplied[atom] && (plan.atlas.isCyclic(rule) || isReadForItsName(atom)));
-List<Integer> open = new ArrayList<>(rule.atoms().filter(atom -> atom != start).toList());
+        rule.atoms()
+                .forEach(atom ->
+                        lingers[atom] = rule.isImplied[atom] && (plan.atlas.isCyclic(rule) || isReadForItsName(atom)));
+        List<Integer> open =
+                new ArrayList<>(rule.atoms().filter(atom -> atom != start).toList());
         while (!open.isEmpty()) {
             Integer next =
                     Collections.max(open, Comparator.comparingInt(this::rank).thenComparing(Comparator.reverseOrder()));
@@ -80,11 +83,12 @@ List<Integer> open = new ArrayList<>(rule.atoms().filter(atom -> atom != start).
     }
 
     /** Such a join only spells a child's reference in another way. */
-private boolean isReadForItsName(int atom) {
-return rule.body.get(atom).table().uniques().stream().anyMatch(unique -> !Collections.disjoint(unique, rule.valuesRead(atom)));
-}
+    private boolean isReadForItsName(int atom) {
+        return rule.body.get(atom).table().uniques().stream()
+                .anyMatch(unique -> !Collections.disjoint(unique, rule.valuesRead(atom)));
+    }
 
-private boolean[] selectedOfKey(Atom atom) {
+    private boolean[] selectedOfKey(Atom atom) {
         List<Integer> key = atom.table().key();
         boolean[] isSelected = new boolean[key.size()];
         for (int i = 0; i < isSelected.length; i++) {

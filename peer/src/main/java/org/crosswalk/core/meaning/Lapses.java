@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

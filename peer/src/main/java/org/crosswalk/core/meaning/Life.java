@@ -22,9 +22,9 @@ public final class Life {
     public Tau since = Tau.NONE;
     public Tau left = NOW;
     /** The last few earlier times at which it came with another key than its first. */
-Stamps arrivals = Stamps.NONE;
+    Stamps arrivals = Stamps.NONE;
 
-/** Its supports, the best first. A ghost keeps the last that it had. */
+    /** Its supports, the best first. A ghost keeps the last that it had. */
     public List<Statement> statements = List.of();
 
     public List<Claim> patches = List.of();
@@ -81,7 +81,8 @@ Stamps arrivals = Stamps.NONE;
     boolean looksLike(Life other, Rel rel, boolean[] isRead) {
         if (!birth.equals(other.birth)
                 || !since.equals(other.since)
-                || !left.equals(other.left) || !arrivals.equals(other.arrivals)
+                || !left.equals(other.left)
+                || !arrivals.equals(other.arrivals)
                 || isDeleted != other.isDeleted
                 || isDead != other.isDead
                 || isHidden != other.isHidden
@@ -152,7 +153,7 @@ Stamps arrivals = Stamps.NONE;
 
     void write(Encoder out, Tau txn) {
         out.taus(births.stream().toArray(Tau[]::new)).tau(left).flag(isDead);
-out.taus(arrivals.stream().toArray(Tau[]::new));
+        out.taus(arrivals.stream().toArray(Tau[]::new));
         new Claim(birth, Cell.bare(Value.NULL, Tau.NONE, route), homes, since, 0, 0, Tau.NONE, new Cell[0])
                 .write(out, txn);
         out.list(statements, statement -> statement.write(out, txn));
@@ -163,7 +164,7 @@ out.taus(arrivals.stream().toArray(Tau[]::new));
         life.births = new Stamps(in.taus());
         life.left = in.tau();
         life.isDead = in.flag();
-life.arrivals = new Stamps(in.taus());
+        life.arrivals = new Stamps(in.taus());
         Claim start = Claim.read(in, txn);
         life.birth = start.birth();
         life.homes = start.homes();

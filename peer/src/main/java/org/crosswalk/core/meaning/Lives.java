@@ -15,7 +15,7 @@ final class Lives {
 
     private static final int MOST_ARRIVALS = 8;
 
-private final State state;
+    private final State state;
     private final Rel rel;
     private final List<Statement> inputs;
     private final List<Mark> marks;
@@ -150,10 +150,11 @@ private final State state;
         Life former = first != null && first.isLive() ? first : null;
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.since = former != null ? former.since : state.txn;
-if (first != null) {
-Stamps all = first.isLive() || !first.isMoved() ? first.arrivals : first.arrivals.with(Stamps.of(first.since));
-life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
-}
+        if (first != null) {
+            Stamps all =
+                    first.isLive() || !first.isMoved() ? first.arrivals : first.arrivals.with(Stamps.of(first.since));
+            life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
+        }
         if (former != null) {
             life.homes = former.homes;
             life.route = former.route;
@@ -191,7 +192,7 @@ life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equal
         ghost.homes = old.homes;
         ghost.route = old.route;
         ghost.since = old.since;
-ghost.arrivals = old.arrivals;
+        ghost.arrivals = old.arrivals;
         ghost.left = Tau.min(old.left, state.txn);
         ghost.statements = new ArrayList<>();
         for (Statement input : inputs) {

@@ -50,16 +50,16 @@ final class News {
         for (Target.Formula formula : target.formulas) {
             if (formula != null && formula.place() != target.place()) {
                 Address row = isReturn ? destination.homeOf(formula, to) : to;
-if (speaker.lapses.reach(target, row, formula.column())) {
-send(formula, row);
-}
+                if (speaker.lapses.reach(target, row, formula.column())) {
+                    send(formula, row);
+                }
             }
         }
         boolean maySendKey = false;
-for (int column : target.identity) {
-maySendKey |= target.formulas[column].place() == target.place() && speaker.lapses.reach(target, to, column);
-}
-if (maySendKey && destination.kind() == Destination.Kind.MOVE) {
+        for (int column : target.identity) {
+            maySendKey |= target.formulas[column].place() == target.place() && speaker.lapses.reach(target, to, column);
+        }
+        if (maySendKey && destination.kind() == Destination.Kind.MOVE) {
             sendKey(to);
         }
         return said;

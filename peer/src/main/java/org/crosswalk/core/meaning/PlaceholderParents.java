@@ -45,7 +45,7 @@ final class PlaceholderParents {
             boolean isElsewhere =
                     (!offers.isEmpty() && offers.getFirst().isInsert()) || (parent == rel && key.equals(speaker.key));
             if (!isElsewhere && !key.contains(Value.NULL) && !isStated(speaker.tables.row(parent, key))) {
-Claim claim = support(child.support(), parent, speaker.tables.row(parent, key));
+                Claim claim = support(child.support(), parent, speaker.tables.row(parent, key));
                 speaker.give(new Given(
                         plan.self,
                         Plan.SCOUT,
@@ -59,15 +59,29 @@ Claim claim = support(child.support(), parent, speaker.tables.row(parent, key));
     }
 
     /** If the parent has come from where the child has, this support counts as that copy. So it keeps nothing alive there. */
-private static Claim support(Claim child, Rel parent, @Nullable Image row) {
-int depth = child.depth() + 1;
-Claim copy = row == null ? null : row.witnesses().stream().map(Image.Witness::claim)
-.filter(claim -> claim.cells().length > 0 && !claim.homes().isEmpty() && claim.depth() <= depth).findFirst().orElse(null);
-Route route = copy != null ? copy.route() : child.route().plus(Route.place(parent.id, -1));
-return new Claim(Binding.BIRTH, child.support().by(route, child.support().taint()), copy != null ? copy.homes() : List.of(), Tau.NONE, depth, 0, Tau.NONE, new Cell[0]);
-}
+    private static Claim support(Claim child, Rel parent, @Nullable Image row) {
+        int depth = child.depth() + 1;
+        Claim copy = row == null
+                ? null
+                : row.witnesses().stream()
+                        .map(Image.Witness::claim)
+                        .filter(claim ->
+                                claim.cells().length > 0 && !claim.homes().isEmpty() && claim.depth() <= depth)
+                        .findFirst()
+                        .orElse(null);
+        Route route = copy != null ? copy.route() : child.route().plus(Route.place(parent.id, -1));
+        return new Claim(
+                Binding.BIRTH,
+                child.support().by(route, child.support().taint()),
+                copy != null ? copy.homes() : List.of(),
+                Tau.NONE,
+                depth,
+                0,
+                Tau.NONE,
+                new Cell[0]);
+    }
 
-private static boolean isStated(@Nullable Image parent) {
+    private static boolean isStated(@Nullable Image parent) {
         return parent != null
                 && parent.witnesses().stream()
                         .anyMatch(witness -> !witness.claim().birth().equals(Binding.BIRTH));

@@ -178,11 +178,12 @@ public final class Plan {
     }
 
     /** Whether it may be in the key of a placeholder parent. */
-private static boolean isBesideAPlaceholder(Rel rel, int column) {
-return rel.table.foreignKeys().stream().anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
-}
+    private static boolean isBesideAPlaceholder(Rel rel, int column) {
+        return rel.table.foreignKeys().stream()
+                .anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
+    }
 
-private static List<Value> offeredValues(State state) {
+    private static List<Value> offeredValues(State state) {
         List<Value> values = new ArrayList<>();
         state.marks.forEach(mark -> values.add(mark.cell().value()));
         state.inputs.stream()

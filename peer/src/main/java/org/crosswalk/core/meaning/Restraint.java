@@ -103,12 +103,14 @@ final class Restraint {
     /** It stays so until what it would say changes in a later transaction. */
     private Said withholding(Said wanted, List<Given> kept, List<Given> passed, int flips) {
         Said said = wanted.saying(kept, passed).restrained(flips, 0);
-if (kept.equals(wanted.claims())) { return said;
+        if (kept.equals(wanted.claims())) {
+            return said;
         }
         int mapping = wanted.claims().stream()
                 .mapToInt(given -> given.head() / Plan.HEADS - 1)
                 .reduce(0, Math::max);
-        return said.withholding(mapping, fingerprint(speaker.wanted(said))); }
+        return said.withholding(mapping, fingerprint(speaker.wanted(said)));
+    }
 
     private static int fingerprint(Said said) {
         return said.claims().hashCode() | 1;

@@ -31,7 +31,11 @@ public record Said(
         List<Given> earlier,
         List<Given> erasures,
         List<Told> told,
-        Stamps lapses, int stoppedAt, int flips, int withheld, int lag) {
+        Stamps lapses,
+        int stoppedAt,
+        int flips,
+        int withheld,
+        int lag) {
 
     public record Told(int peer, Value placeholder) {}
 
@@ -47,7 +51,9 @@ public record Said(
     }
 
     Said restrained(int flipped, int lagging) {
-        return flipped == flips && lagging == lag ? this : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flipped, withheld, lagging);
+        return flipped == flips && lagging == lag
+                ? this
+                : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flipped, withheld, lagging);
     }
 
     Said withholding(int mapping, int hash) {
@@ -103,9 +109,7 @@ public record Said(
                         || depths.getOrDefault(List.of(given.head(), given.row()), 0)
                                 >= given.claim().depth())
                 .toList();
-        return kept.size() == claims.size()
-                ? this
-                : saying(kept, erasures);
+        return kept.size() == claims.size() ? this : saying(kept, erasures);
     }
 
     /** Whether one of the other's supports round a recursion is gone, or is deeper. */
@@ -142,7 +146,8 @@ public record Said(
                 packing.write(out.fixed32(given.line()).fixed32(given.source()), given.claim());
             }
         }
-        return out.list(told, one -> out.number(one.peer).value(one.placeholder)).taus(lapses.stream().toArray(Tau[]::new));
+        return out.list(told, one -> out.number(one.peer).value(one.placeholder))
+                .taus(lapses.stream().toArray(Tau[]::new));
     }
 
     public static Said read(Decoder in, Tau txn) {
@@ -162,7 +167,8 @@ public record Said(
                 in.list(given),
                 in.list(given),
                 in.list(given),
-                in.list(() -> new Told(in.integer(), in.value())), new Stamps(in.taus()),
+                in.list(() -> new Told(in.integer(), in.value())),
+                new Stamps(in.taus()),
                 stoppedAt,
                 flips & 63,
                 withheld,

@@ -51,7 +51,6 @@ public final class Speaker {
     final Rules rules;
     Lapses lapses = new Lapses(this, List.of());
 
-final Rules rules;
     final boolean isLocal;
     private List<Given> claims = List.of();
     private final Map<Object, Integer> places = new HashMap<>();
@@ -97,10 +96,11 @@ final Rules rules;
     Said wanted(Said before) {
         if (rel == plan.keyedEdits) {
             KeyedEdit.speak(this);
-            return Said.NOTHING.saying(List.of(), List.copyOf(erasures)); }
-List<Given> said = before.claims();
-List<Given> earlier = before.earlier();
-speak(said, earlier, before.lapses());
+            return Said.NOTHING.saying(List.of(), List.copyOf(erasures));
+        }
+        List<Given> said = before.claims();
+        List<Given> earlier = before.earlier();
+        speak(said, earlier, before.lapses());
         for (int turn = 0;
                 turn < MOST_TURNS
                         && hasRecalled
@@ -113,7 +113,8 @@ speak(said, earlier, before.lapses());
             speakFor(tables.before(txn));
             isErasing = false;
         }
-        return new Said(claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.needed(), stoppedAt, 0, 0, 0);
+        return new Said(
+                claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.needed(), stoppedAt, 0, 0, 0);
     }
 
     static List<Given> both(List<Given> some, List<Given> others) {
@@ -125,7 +126,9 @@ speak(said, earlier, before.lapses());
     private List<Given> superseded(List<Given> said, List<Given> earlier) {
         List<Given> returns = List.of();
         for (Given given : both(said, earlier)) {
-            returns = (given.isReturn() || isComputedAnew(given)) && returns.size() < MOST_EARLIER && !claims.contains(given)
+            returns = (given.isReturn() || isComputedAnew(given))
+                            && returns.size() < MOST_EARLIER
+                            && !claims.contains(given)
                     ? State.plus(returns, given)
                     : returns;
         }
@@ -133,7 +136,7 @@ speak(said, earlier, before.lapses());
     }
 
     private void speak(List<Given> said, List<Given> earlier, Stamps lapsed) {
-lapses = new Lapses(this, said);
+        lapses = new Lapses(this, said);
         memory = both(said, earlier);
         standing = said.size();
         claims = new ArrayList<>();
@@ -146,7 +149,7 @@ lapses = new Lapses(this, said);
             return;
         }
         Image row = speakFor(tables);
-lapses.recall(lapsed);
+        lapses.recall(lapsed);
         for (Given name : names) {
             if (claims.stream()
                     .noneMatch(given -> given.head() == name.head()

@@ -121,9 +121,11 @@ public final class Tables {
                 }
             }
             for (int i = life.isMoved() ? life.arrivals.size() : -1; i >= 0; i--) {
-Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
-if (predecessor(rel, parts.get(p), came) instanceof Image.Piece earlier && !contains(parts, earlier)) { parts.add(earlier); }
-}
+                Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
+                if (predecessor(rel, parts.get(p), came) instanceof Image.Piece earlier && !contains(parts, earlier)) {
+                    parts.add(earlier);
+                }
+            }
         }
     }
 

@@ -153,7 +153,11 @@ final class Translation {
         Cell cause = result.cell;
         boolean isEcho = result.isEcho;
         Route route = extend(cause.route(), isGathered).plus(place);
-        Map<Spot, Cell> instead = losers.isEmpty() && derivation.row(from.atom()).parts().size() > 1 && input.value().isReal() ? Map.of(from, input) : losers;
+        Map<Spot, Cell> instead = losers.isEmpty()
+                        && derivation.row(from.atom()).parts().size() > 1
+                        && input.value().isReal()
+                ? Map.of(from, input)
+                : losers;
         for (Spot other : formula.owners()) {
             if (!other.equals(from)) {
                 route = route.plus(Route.beside(rule.place(other)));

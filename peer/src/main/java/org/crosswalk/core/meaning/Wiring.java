@@ -59,11 +59,11 @@ final class Wiring {
     final BitSet computing = new BitSet();
 
     private final Map<Integer, Integer> tablesOfHeads = new HashMap<>();
-private final Map<Integer, Integer> peersOfTables = new HashMap<>();
+    private final Map<Integer, Integer> peersOfTables = new HashMap<>();
 
-private final SetMultimap<Target, Integer> approvals = HashMultimap.create();
+    private final SetMultimap<Target, Integer> approvals = HashMultimap.create();
 
-private final Plan plan;
+    private final Plan plan;
     private final Atlas atlas;
     private final List<Rule> rules = new ArrayList<>();
 
@@ -101,10 +101,10 @@ private final Plan plan;
         Rel driver = rel(rule, rule.driver);
         for (Target target : rule.targets) {
             List<Target> sameWay = sameWay(target, requireNonNull(byTable.get(target.table)));
-target.complete(peer, atlas, sameWay);
+            target.complete(peer, atlas, sameWay);
             driver.isEager |= peer != plan.self && atlas.recursion.paces(target.id);
             noteTarget(target);
-noteApprovals(target, sameWay);
+            noteApprovals(target, sameWay);
             noteInheritor(target);
         }
         noteReads(rule);
@@ -144,18 +144,18 @@ noteApprovals(target, sameWay);
     }
 
     /** The table that one of this peer's heads writes, or -1 if it was dropped. */
-int tableOf(int head) {
-return tablesOfHeads.getOrDefault(head, -1);
-}
+    int tableOf(int head) {
+        return tablesOfHeads.getOrDefault(head, -1);
+    }
 
-/** The peer of a table that this one writes, or else -1. */
-int peerOf(int table) {
-return peersOfTables.getOrDefault(table, -1);
-}
+    /** The peer of a table that this one writes, or else -1. */
+    int peerOf(int table) {
+        return peersOfTables.getOrDefault(table, -1);
+    }
 
-private void noteTarget(Target target) {
-tablesOfHeads.put(target.id, target.table);
-peersOfTables.put(target.table, target.peer);
+    private void noteTarget(Target target) {
+        tablesOfHeads.put(target.id, target.table);
+        peersOfTables.put(target.table, target.peer);
         if (!atlas.recursion.deduces(target.id)) {
             Rel anchor = rel(target.rule, target.anchor);
             anchor.targets = plus(anchor.targets, target.table);
@@ -168,16 +168,20 @@ peersOfTables.put(target.table, target.peer);
     }
 
     /** Whether a body atom is a guard that the same rows can also get round, by another mapping. It then only approves some values. */
-boolean isApproval(Target target, int atom) {
-return approvals.containsEntry(target, atom);
-}
+    boolean isApproval(Target target, int atom) {
+        return approvals.containsEntry(target, atom);
+    }
 
-private void noteApprovals(Target target, List<Target> sameWay) {
-target.rule.atoms().filter(atom -> target.isGuard[atom] && sameWay.stream().anyMatch(other ->  !Ints.contains(other.rule.tables, target.rule.tables[atom])))
-.forEach(atom -> approvals.put(target, atom));
-}
+    private void noteApprovals(Target target, List<Target> sameWay) {
+        target.rule
+                .atoms()
+                .filter(atom -> target.isGuard[atom]
+                        && sameWay.stream()
+                                .anyMatch(other -> !Ints.contains(other.rule.tables, target.rule.tables[atom])))
+                .forEach(atom -> approvals.put(target, atom));
+    }
 
-private void noteInheritor(Target target) {
+    private void noteInheritor(Target target) {
         Arrays.stream(target.formulas)
                 .filter(Objects::nonNull)
                 .flatMap(formula -> formula.owners().stream())
