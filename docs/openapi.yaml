@@ -215,8 +215,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [rows]
+                required: [mapping, rows]
                 properties:
+                  mapping: {type: string}
                   rows: {type: array, items: {$ref: "#/components/schemas/Explanation"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/conflicts:
@@ -264,6 +265,7 @@ paths:
       summary: Say how far a transaction has come here
       parameters:
         - {name: transaction, in: query, required: true, schema: {type: string}}
+        - {name: with, in: query, description: "What neighbours list for this peer in passes_with, with commas between.", schema: {type: string}}
       responses:
         "200":
           description: Its state here, and the neighbours that it goes on to.
@@ -284,12 +286,16 @@ paths:
                       key: {$ref: "#/components/schemas/Cells"}
                       column: {type: string}
                       loser: {type: string}
-                      winner: {type: string}
+                      winner: {type: [string, "null"]}
                       collision: {type: boolean}
                       message: {type: string}
                   hold: {$ref: "#/components/schemas/Hold"}
                   deletes_rows_of: {$ref: "#/components/schemas/Names"}
+                  accepts_delete: {const: true}
+                  removed: {const: true}
+                  passing: {const: true}
                   passes_to: {$ref: "#/components/schemas/Names"}
+                  passes_with: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.exchange.Stamp;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
+import org.crosswalk.protocol.TransactionId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Parameters;
 
@@ -31,11 +31,13 @@ final class NetworkArgument {
 
     /** The peer that committed the transaction with this id. */
     String originOf(String transaction) {
-        if (Stamp.named(transaction, read()) == null) {
-            throw new IllegalArgumentException("'" + transaction
-                    + "' is not the id of a transaction of this network, which is a peer's name, a colon and a number");
-        }
-        return transaction.substring(0, transaction.indexOf(':'));
+        return TransactionId.parse(transaction)
+                .map(TransactionId::origin)
+                .filter(read().peers()::containsKey)
+                .orElseThrow(
+                        () -> new IllegalArgumentException(
+                                "'" + transaction
+                                        + "' is not the id of a transaction of this network, which is a peer's name, a colon and a number"));
     }
 
     PeerClient client(String name) throws IOException {

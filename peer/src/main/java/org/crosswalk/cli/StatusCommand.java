@@ -80,7 +80,7 @@ final class StatusCommand implements Callable<Integer> {
             notes.add("following a change");
         }
         note("a value lost where two rows were inserted as ", status.collisions(), notes);
-        note("a changed mapping or a rename has orphaned an edit of ", status.orphans(), notes);
+        note("there is an orphaned edit of ", status.orphans(), notes);
         note(notes, "may have lost transactions with the disk of", status.lostWith());
         note(notes, "waits for", status.waitingFor());
         note(notes, "older definition at", behind(status, sweep));

@@ -13,7 +13,7 @@ record WhyReport(NetworkArgument network, String peer, PrintWriter out) {
     private static final String ROW = "(the row)";
     private static final Set<String> BEATEN = Set.of("lost", "overridden");
 
-    void print(JsonNode explanation) throws InterruptedException {
+    void print(JsonNode explanation) {
         List<List<String>> lines =
                 new ArrayList<>(List.of(List.of("  column", "value", "state", "entered in", "at", "")));
         forEachSource(

@@ -150,12 +150,16 @@ public final class PeerClient {
     /** The explanations of the rows from which a mapping that reads this peer made a value. */
     public JsonNode premises(String transaction, String mapping, String witness) throws IOException {
         return get("/v1/premises?transaction=" + encoded(transaction) + "&mapping=" + encoded(mapping) + "&witness="
-                        + encoded(witness))
-                .path("rows");
+                + encoded(witness));
     }
 
     public JsonNode receipt(String transaction) throws IOException {
         return get("/v1/receipt?transaction=" + encoded(transaction));
+    }
+
+    /** For a transaction that was sent to this peer with those others. */
+    public JsonNode receipt(String transaction, List<String> with) throws IOException {
+        return get("/v1/receipt?transaction=" + encoded(transaction) + "&with=" + encoded(String.join(",", with)));
     }
 
     public void setOffline(boolean offline) throws IOException {

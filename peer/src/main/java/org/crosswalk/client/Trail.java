@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.network.Mapping;
@@ -15,8 +16,8 @@ import org.crosswalk.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way by which one transaction's values came to a row. A witness names what a value rests on at every peer, so each is
- * asked directly, and one that is away leaves only a gap.
+ * The way by which one transaction's values came to a row. Each peer names the rows that it read, and how their values came
+ * to it. One that is away leaves only a gap, since a witness also names the insert that its row goes back to.
  *
  * @param hops from the last mapping back to the first, which reads the origin
  */
@@ -30,11 +31,20 @@ public record Trail(String transaction, List<Hop> hops) {
 
     private record Way(String transaction, List<String> route) {}
 
+    /** Longer than any chain. Round a recursion a trail could go on for long. */
+    private static final int MOST_HOPS = 128;
+
     /** Follows every value of an explained row that came through a mapping. */
-    public static List<Trail> behind(JsonNode explanation, Path folder, Network network) throws InterruptedException {
+    public static List<Trail> behind(JsonNode explanation, Path folder, Network network) {
+        List<Trail> trails = new ArrayList<>();
+        ways(sources(explanation)).forEach((way, witness) -> trails.add(follow(folder, network, way, witness)));
+        return trails;
+    }
+
+    /** The witnesses of those sources that came through mappings. */
+    private static Map<Way, Set<String>> ways(Stream<JsonNode> sources) {
         Map<Way, Set<String>> ways = new LinkedHashMap<>();
-        sources(explanation)
-                .filter(source -> !source.path("route").isEmpty())
+        sources.filter(source -> !source.path("route").isEmpty())
                 .forEach(source -> ways.computeIfAbsent(
                                 new Way(
                                         source.path("transaction").asText(),
@@ -43,18 +53,28 @@ public record Trail(String transaction, List<Hop> hops) {
                                                 .map(JsonNode::asText)
                                                 .toList()),
                                 _ -> new LinkedHashSet<>())
-                        .addAll(List.of(source.path("witness").asText().split("\\."))));
-        List<Trail> trails = new ArrayList<>();
-        for (Map.Entry<Way, Set<String>> entry : ways.entrySet()) {
-            Way way = entry.getKey();
-            String witness = String.join(".", entry.getValue());
-            Map<String, Hop> hops =
-                    Sweep.each(way.route(), mapping -> ask(folder, network, mapping, way.transaction(), witness));
-            trails.add(new Trail(
-                    way.transaction(),
-                    way.route().reversed().stream().map(hops::get).toList()));
+                        .add(source.path("witness").asText()));
+        return ways;
+    }
+
+    private static Trail follow(Path folder, Network network, Way way, Set<String> first) {
+        List<Hop> hops = new ArrayList<>();
+        Set<String> witnesses = first;
+        for (List<String> route = way.route(); !route.isEmpty() && hops.size() < MOST_HOPS; ) {
+            hops.add(ask(folder, network, route.getLast(), way.transaction(), String.join(".", witnesses)));
+            List<JsonNode> used = hops.getLast().rows().stream()
+                    .flatMap(Trail::sources)
+                    .filter(source -> source.has("used")
+                            && source.path("transaction").asText().equals(way.transaction()))
+                    .toList();
+            Optional<Map.Entry<Way, Set<String>>> before =
+                    ways(used.stream()).entrySet().stream().findFirst();
+            witnesses = before.map(Map.Entry::getValue).orElse(witnesses);
+            route = used.isEmpty()
+                    ? route.subList(0, route.size() - 1)
+                    : before.map(next -> next.getKey().route()).orElse(List.of());
         }
-        return trails;
+        return new Trail(way.transaction(), hops);
     }
 
     private static Stream<JsonNode> sources(JsonNode explanation) {
@@ -76,9 +96,14 @@ public record Trail(String transaction, List<Hop> hops) {
             return new Hop(name, "?", List.of(), folder + " has no such mapping");
         }
         try {
-            JsonNode rows = PeerClient.reach(folder, network.peer(peer)).premises(transaction, name, witness);
+            JsonNode premises = PeerClient.reach(folder, network.peer(peer)).premises(transaction, name, witness);
+            JsonNode rows = premises.path("rows");
             String problem = rows.isEmpty() ? peer + " cannot name the rows, as when it still waits for a part" : null;
-            return new Hop(name, peer, rows.valueStream().toList(), problem);
+            return new Hop(
+                    premises.path("mapping").asText(name),
+                    peer,
+                    rows.valueStream().toList(),
+                    problem);
         } catch (IOException e) {
             return new Hop(name, peer, List.of(), e.getMessage());
         }

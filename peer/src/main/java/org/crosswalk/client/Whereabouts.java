@@ -4,15 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.network.Network;
+import org.crosswalk.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,22 +54,56 @@ public final class Whereabouts {
         }
     }
 
+    /** So many ids fit into one address. */
+    private static final int CARRIERS_AT_ONCE = 500;
+
+    /** The states of a receipt, from the one that says most against an arrival. */
+    private static final List<String> WORST_FIRST = List.of("held", "not_yet", "lost", "shown", "unaffected");
+
     private Whereabouts() {}
 
     /** Throws if its origin says that there is no such transaction. */
     public static SortedMap<String, Place> of(Path folder, Network network, String origin, String transaction)
             throws IOException, InterruptedException {
-        SortedMap<String, Reply> replies = Sweep.each(network.peers().keySet(), peer -> {
-            try {
-                return new Reply(PeerClient.reach(folder, network.peer(peer)).receipt(transaction), null);
-            } catch (IOException e) {
-                return new Reply(MissingNode.getInstance(), e);
-            }
-        });
+        SortedMap<String, Reply> replies = Sweep.each(
+                network.peers().keySet(), peer -> ask(folder, network.peer(peer), transaction, Set.of(transaction)));
         if (requireNonNull(replies.get(origin)).failure() instanceof ApiException refusal && refusal.status() == 404) {
             throw refusal;
         }
+        Map<String, Set<String>> carriers = new TreeMap<>();
+        for (Reply reply : replies.values()) {
+            reply.receipt()
+                    .path("passes_with")
+                    .forEachEntry((peer, ids) -> ids.forEach(id ->
+                            carriers.computeIfAbsent(peer, _ -> new TreeSet<>()).add(id.asText())));
+        }
+        carriers.values().removeIf(Set.of(transaction)::equals);
+        replies.putAll(Sweep.each(
+                carriers.keySet(),
+                peer -> ask(folder, network.peer(peer), transaction, requireNonNull(carriers.get(peer)))));
         return of(network, origin, replies);
+    }
+
+    /** An exam that a later enrolment lets through comes with that. Only its sender knows so, and the receiver must be told. */
+    private static Reply ask(Path folder, Peer peer, String transaction, Set<String> carriers) {
+        try {
+            PeerClient client = PeerClient.reach(folder, peer);
+            List<Reply> replies = new ArrayList<>();
+            for (List<String> some : Iterables.partition(carriers, CARRIERS_AT_ONCE)) {
+                replies.add(new Reply(
+                        some.equals(List.of(transaction))
+                                ? client.receipt(transaction)
+                                : client.receipt(transaction, some),
+                        null));
+            }
+            return Collections.min(
+                    replies,
+                    Comparator.comparingInt((Reply reply) -> WORST_FIRST.indexOf(reply.state()))
+                            .thenComparing(reply -> !reply.receipt().has("loss"))
+                            .thenComparing(reply -> reply.receipt().has("removed")));
+        } catch (IOException e) {
+            return new Reply(MissingNode.getInstance(), e);
+        }
     }
 
     private static SortedMap<String, Place> of(Network network, String origin, SortedMap<String, Reply> replies) {
@@ -76,6 +116,7 @@ public final class Whereabouts {
         replies.forEach((peer, reply) -> {
             boolean isWaiting = reply.receipt().at("/hold/reason").asText().equals("waiting_for_peer");
             if (isWaiting
+                    || reply.receipt().has("passing")
                     || (senders.containsKey(peer)
                             && !Set.of("shown", "lost", "held").contains(reply.state()))) {
                 open.add(peer);
@@ -87,8 +128,11 @@ public final class Whereabouts {
         for (JsonNode owner : requireNonNull(replies.get(origin)).receipt().path("deletes_rows_of")) {
             places.computeIfPresent(
                     owner.asText(),
-                    (_, place) -> place.state() == State.UNCONCERNED
-                            ? new Place(State.UNCONCERNED, "it keeps the rows from which the deleted ones were made")
+                    (peer, place) -> (place.state() == State.UNCONCERNED || place.state() == State.SHOWS)
+                                    && !requireNonNull(replies.get(peer))
+                                            .receipt()
+                                            .has("accepts_delete")
+                            ? new Place(place.state(), "it keeps the rows from which the deleted ones were made")
                             : place);
         }
         return places;
@@ -120,7 +164,12 @@ public final class Whereabouts {
         String holder = hold.path("transaction").asText();
         String loss = reply.receipt().at("/loss/message").asText();
         return switch (reply.state()) {
-            case "shown" -> new Place(loss.isEmpty() ? State.SHOWS : State.COLLIDES, loss);
+            case "shown" ->
+                new Place(
+                        reply.receipt().has("removed")
+                                ? State.UNCONCERNED
+                                : loss.isEmpty() ? State.SHOWS : State.COLLIDES,
+                        loss);
             case "lost" -> new Place(State.HAS_LOST, loss);
             case "held" ->
                 new Place(
@@ -128,10 +177,7 @@ public final class Whereabouts {
                         (holder.equals(reply.receipt().path("transaction").asText()) ? "" : "with " + holder + ": ")
                                 + hold.path("message").asText() + "; it lifts when "
                                 + hold.path("lifts_when").asText());
-            case "unaffected" ->
-                senders == null
-                        ? new Place(State.UNCONCERNED, "")
-                        : new Place(State.IS_TO_GET, "what came " + from + " needs another transaction, or is an echo");
+            case "unaffected" -> senders == null ? new Place(State.UNCONCERNED, "") : new Place(State.IS_TO_GET, from);
             default -> new Place(senders != null ? State.IS_TO_GET : isOpen ? State.MAY_GET : State.UNCONCERNED, from);
         };
     }

@@ -4,13 +4,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.protocol.TransactionId;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +68,12 @@ public interface Engine {
     Explanation why(Table table, List<Value> key);
 
     Conflicts conflicts(Table table, @Nullable List<Value> afterKey);
+
+    /** How far a transaction has come that was sent here with these carriers; nothing if it would be an own one, and there is none. */
+    Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers);
+
+    /** The rows from which a mapping of this peer has made a transaction's values with these witnesses. */
+    Search<Premises> premises(TransactionId transaction, Mapping mapping, List<List<Long>> witnesses);
 
     /** Names the sequence of step numbers. It changes when a peer starts over. */
     long stepSeries();

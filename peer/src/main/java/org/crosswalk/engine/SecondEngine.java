@@ -26,6 +26,7 @@ import org.crosswalk.exchange.TooEarlyException;
 import org.crosswalk.exchange.Transaction;
 import org.crosswalk.log.Log;
 import org.crosswalk.log.Repeats;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.plan.Catalogue;
@@ -34,8 +35,12 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.protocol.TransactionId;
 import org.crosswalk.recovery.Recovery;
 import org.crosswalk.recovery.Reset;
 import org.crosswalk.store.Store;
@@ -283,8 +288,8 @@ public final class SecondEngine implements Engine {
 
     @Override
     public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
-        Page page = page(table, afterKey, Conflicts.MOST_SEARCHED, _ -> true);
-        return Conflicts.among(page.rows, page.hasRoom(), core);
+        Page page = page(table, afterKey, Inquiry.MOST_SEARCHED, _ -> true);
+        return Inquiry.among(page.rows, page.hasRoom(), core);
     }
 
     /** It is good until the next turn. */
@@ -295,6 +300,16 @@ public final class SecondEngine implements Engine {
     /** This peer's own transactions after the given clock, in order. */
     public List<Transaction> log(long afterClock, int limit) {
         return core.log.after(afterClock, limit);
+    }
+
+    @Override
+    public Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers) {
+        throw new UnsupportedOperationException("only the third core traces across peers");
+    }
+
+    @Override
+    public Search<Premises> premises(TransactionId transaction, Mapping mapping, List<List<Long>> witnesses) {
+        throw new UnsupportedOperationException("only the third core traces across peers");
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;
@@ -50,16 +51,10 @@ final class Answers {
         out.writeEndObject();
     }
 
-    static void receipt(
-            JsonGenerator out,
-            String transaction,
-            Receipt receipt,
-            @Nullable Loss loss,
-            List<String> origins,
-            List<String> recipients)
-            throws IOException {
+    static void receipt(JsonGenerator out, String transaction, Receipt receipt) throws IOException {
         out.writeStartObject();
         out.writeStringField("transaction", transaction);
+        Loss loss = receipt.loss();
         if (loss != null && loss.isLossOf(transaction)) {
             out.writeStringField("state", "lost");
         } else {
@@ -72,11 +67,25 @@ final class Answers {
             out.writeFieldName("hold");
             hold(out, receipt.hold());
         }
-        if (!origins.isEmpty()) {
-            Json.writeStrings(out, "deletes_rows_of", origins);
+        if (!receipt.deletesRowsOf().isEmpty()) {
+            Json.writeStrings(out, "deletes_rows_of", receipt.deletesRowsOf());
         }
-        Json.writeStrings(out, "passes_to", recipients);
+        flag(out, "accepts_delete", receipt.acceptsDelete());
+        flag(out, "removed", receipt.isRemoved());
+        flag(out, "passing", receipt.isPassing());
+        Json.writeStrings(out, "passes_to", List.copyOf(receipt.recipients().keySet()));
+        out.writeObjectFieldStart("passes_with");
+        for (Map.Entry<String, List<String>> recipient : receipt.recipients().entrySet()) {
+            Json.writeStrings(out, recipient.getKey(), recipient.getValue());
+        }
         out.writeEndObject();
+        out.writeEndObject();
+    }
+
+    private static void flag(JsonGenerator out, String name, boolean isSet) throws IOException {
+        if (isSet) {
+            out.writeBooleanField(name, true);
+        }
     }
 
     /** A peer whose engine has {@code failed} reports what it last knew. */

@@ -8,14 +8,16 @@ import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Premises;
 
 /** How the explanation of a row looks in JSON. */
 final class Explanations {
     private Explanations() {}
 
-    static void premises(JsonGenerator out, List<Explanation> rows) throws IOException {
+    static void premises(JsonGenerator out, Premises premises) throws IOException {
         out.writeStartObject();
-        rows(out, rows);
+        out.writeStringField("mapping", premises.mapping());
+        rows(out, premises.rows());
         out.writeEndObject();
     }
 

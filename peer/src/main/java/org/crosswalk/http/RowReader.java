@@ -9,10 +9,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import org.crosswalk.exchange.Stamp;
 import org.crosswalk.json.MalformedException;
 import org.crosswalk.json.ValueJson;
-import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.value.Type;
@@ -31,14 +29,6 @@ final class RowReader {
                     + String.join(", ", peer.tables().keySet()));
         }
         return table;
-    }
-
-    static Stamp transaction(Network network, String id) {
-        Stamp stamp = Stamp.named(id, network);
-        if (stamp == null) {
-            throw new MalformedException("'" + id + "' is not the id of a transaction of this network");
-        }
-        return stamp;
     }
 
     /** The parser stands on the start of the object, and ends on its end. */

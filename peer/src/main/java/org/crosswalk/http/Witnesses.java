@@ -1,27 +1,27 @@
 package org.crosswalk.http;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 
-/** A witness as text: its tokens in base 36, with dots between them. Two witnesses joined by a dot are one again. */
+/** A witness as text: its numbers in base 36, with dashes between them. Several witnesses have dots between them. */
 final class Witnesses {
     private Witnesses() {}
 
-    static String write(List<Long> tokens) {
-        return tokens.stream()
-                .map(token -> Long.toUnsignedString(token, Character.MAX_RADIX))
-                .collect(joining("."));
+    static String write(List<Long> numbers) {
+        return numbers.stream()
+                .map(number -> Long.toUnsignedString(number, Character.MAX_RADIX))
+                .collect(joining("-"));
     }
 
-    static Set<Long> read(String text) {
+    static List<List<Long>> read(String text) {
         try {
             return Arrays.stream(text.split("\\.", -1))
-                    .map(token -> Long.parseUnsignedLong(token, Character.MAX_RADIX))
-                    .collect(toSet());
+                    .map(witness -> Arrays.stream(witness.split("-", -1))
+                            .map(number -> Long.parseUnsignedLong(number, Character.MAX_RADIX))
+                            .toList())
+                    .toList();
         } catch (NumberFormatException _) {
             throw ApiError.malformed("'witness' must be the witness of a source that /v1/why gave");
         }

@@ -32,7 +32,7 @@ public record Explanation(
      *
      * @param time of its stamp, which is ahead of the time of day if any clock that its origin had heard from was
      * @param route the mappings that it came through, from the origin on; empty if it was entered here
-     * @param witness the tokens by which the peers on its route know the rows that it was made from
+     * @param witness the numbers by which the peers on its route know the rows that it was made from
      * @param isUsed whether the witness that was asked about rests on it
      * @param isUpdate whether it was entered in a row that was there already
      */
@@ -49,6 +49,14 @@ public record Explanation(
             boolean isUpdate) {
         Source with(Fate other) {
             return new Source(value, origin, transaction, stamp, time, route, witness, other, isUsed, isUpdate);
+        }
+
+        public Source withValue(Value other) {
+            return new Source(other, origin, transaction, stamp, time, route, witness, fate, isUsed, isUpdate);
+        }
+
+        public Source used() {
+            return new Source(value, origin, transaction, stamp, time, route, witness, fate, true, isUpdate);
         }
     }
 

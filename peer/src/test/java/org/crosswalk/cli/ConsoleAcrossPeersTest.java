@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.crosswalk.credentials.Credentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 
 @Timeout(240)
@@ -87,7 +86,6 @@ class ConsoleAcrossPeersTest extends WithConsortium {
     }
 
     @Test
-    @ExpectedToFail("an explanation does not read the versions that a row has archived")
     void anOverrideOfAGradeThatWasOftenCorrectedIsListed() throws IOException {
         registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW1', 1)");
         for (int grade = 2; grade <= 6; grade++) {

@@ -60,7 +60,8 @@ class CorrectionsTest extends WithRegistry {
 
         assertThat(registry.rows("home", "SELECT grade FROM attempt WHERE id = 1001"))
                 .containsExactly("7");
-        assertThat(failedArrival(withdrawn)).contains("a value lost", "attempt(id = 1001)", "made a NULL of it");
+        assertThat(failedArrival(withdrawn))
+                .contains("a value lost", "letter = 'W'", "made a NULL of it, and so home keeps its value");
 
         registry.ok("arrived", registry.commit("host", "UPDATE result SET letter = 'A'" + ADAS));
         assertThat(registry.rows("home", "SELECT grade FROM attempt WHERE id = 1001"))
@@ -68,12 +69,31 @@ class CorrectionsTest extends WithRegistry {
     }
 
     @Test
-    void aCorrectionThatARenameLeavesBehindIsListedUntilItIsUndone() {
+    void aCorrectionFollowsARenamedRowUntilItIsUndone() {
         String better = registry.commit("host", "UPDATE result SET letter = 'A'" + ADAS);
-        String rename = registry.commit("home", "UPDATE course SET code = 'CS1010'");
+        registry.commit("home", "UPDATE course SET code = 'CS1010'");
 
-        assertThat(registry.ok("status")).contains("a rename has orphaned an edit of result(", "course = 'CS101'");
-        assertThat(failedArrival(better)).contains("letter = 'A' of " + better + " is orphaned", rename);
+        assertThat(registry.rows("host", "SELECT course, letter FROM result" + ADAS))
+                .containsExactly("CS1010,A");
+        assertThat(registry.ok("arrived", better)).contains("shown at 2 of 2");
+        assertThat(registry.ok("status")).doesNotContain("orphan");
+
+        registry.ok("undo", better);
+        registry.ok("wait");
+        assertThat(registry.rows("host", "SELECT course, letter FROM result" + ADAS))
+                .containsExactly("CS1010,C");
+    }
+
+    @Test
+    void aCorrectionThatFindsNoRowIsListedUntilItIsUndone() {
+        registry.ok("offline", "host");
+        registry.commit("home", "DELETE FROM attempt WHERE id = 1001");
+        String better = registry.commit("host", "UPDATE result SET letter = 'A'" + ADAS);
+        registry.ok("online", "host");
+        registry.ok("wait");
+
+        assertThat(registry.ok("status")).contains("there is an orphaned edit of result(", "course = 'CS101'");
+        assertThat(failedArrival(better)).contains("letter = 'A' of " + better + " is orphaned");
 
         registry.ok("undo", better);
         registry.ok("wait");

@@ -34,7 +34,7 @@ class HeldParentsTest extends WithRegistry {
     }
 
     @Test
-    void aRowThatIsNotSentOnForAHeldParentHasNotArrived() {
+    void soHasOneThatItsRelayHasNotEntered() {
         registry.commit("office", "INSERT INTO course VALUES (50, 'L1')");
         // South only relays this result, and so has logged nothing with it.
         String result = registry.commit("office", "INSERT INTO result VALUES (1, 50, 8)");
@@ -42,7 +42,8 @@ class HeldParentsTest extends WithRegistry {
         registry.ok("arrived", result);
 
         registry.commit("office", "DELETE FROM course");
-        assertThat(registry.run("arrived", result).exitCode()).isEqualTo(1);
+        assertThat(registry.rows("west", "SELECT * FROM exam")).containsExactly("1,L1,8");
+        assertThat(registry.ok("arrived", result)).contains("shown at 3 of 3");
         assertThat(registry.rows("west", "SELECT * FROM lecture")).containsExactly("1,50");
         registry.ok("arrived", lecture);
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code arrived} says of rows that a peer has deleted for itself alone. */
 @Timeout(180)
@@ -29,7 +28,6 @@ class ReceiptsOfDeletesTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("a receipt knows of no loss in a row that another peer's delete has removed")
     void aRowThatARelayHasDeletedIsNotSaidToShowBehindIt() {
         String insert = registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
         registry.commit("south", "DELETE FROM exam");
@@ -41,7 +39,6 @@ class ReceiptsOfDeletesTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("only a registry that gets nothing is said to keep the row")
     void aKeptRowIsNamedAlsoWhereTheRestOfTheTransactionShows() {
         registry.commit("north", "INSERT INTO student VALUES (1, 'Ada', 'York'), (2, 'Bo', 'Bath')");
         String both = registry.commit(
@@ -53,7 +50,6 @@ class ReceiptsOfDeletesTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("an explanation does not read the archived part of a row's history")
     void aLongHistoryHidesNoDelete() {
         registry.commit("north", "INSERT INTO exam VALUES (1, 1)");
         for (int grade = 2; grade < 8; grade++) {

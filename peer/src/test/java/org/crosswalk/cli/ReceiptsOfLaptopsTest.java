@@ -3,12 +3,10 @@ package org.crosswalk.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code arrived} says of a correction that was made offline. */
 class ReceiptsOfLaptopsTest extends WithNumberedRows {
     @Test
-    @ExpectedToFail("a correction of a row that has gone has no fate")
     void itHasLostIfItsRowWasEnteredAnewMeanwhile() {
         registry.commit("campus", "INSERT INTO tally VALUES (1, 4, NULL)");
         registry.ok("offline", "laptop");

@@ -13,7 +13,6 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A receipt says what a read at that peer shows, and a key finds the row that has it. */
 @Timeout(180)
@@ -59,7 +58,6 @@ class ReceiptsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("a value that is overridden does not count as lost")
     void aGradeThatItsHostHasReplacedHasLostUntilItShowsAgain() {
         String grade = registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
         String other = registry.commit("south", "UPDATE exam SET grade = 9");
@@ -75,7 +73,6 @@ class ReceiptsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("a row without values has none that could be lost")
     void aRowOfAKeyAloneHasLostWhereItIsDeleted() {
         String room = registry.commit("north", "INSERT INTO room VALUES (1)");
         String delete = registry.commit("west", "DELETE FROM room");
@@ -83,7 +80,6 @@ class ReceiptsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("an edit that changes nothing is taken to need another transaction")
     void nobodyIsStillToGetTheClearingOfAGradeThatHadGoneThere() {
         registry.commit("north", "INSERT INTO exam VALUES (1, 4)");
         registry.commit("south", "UPDATE exam SET grade = NULL");

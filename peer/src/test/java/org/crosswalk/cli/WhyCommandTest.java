@@ -41,7 +41,7 @@ class WhyCommandTest extends WithConsortium {
         assertThat(why("south", "exam", "student=1"))
                 .containsPattern("mark 70 overridden .* " + second + " replaced it");
         assertThat(why("laptop", "grade", "student=1"))
-                .containsPattern("grade 7 lost " + first + " .* " + second + " is later")
+                .contains("grade = 7 " + first + " lost there: " + second + " is later")
                 .contains("mark = 70 " + first + " overridden there");
 
         String third = registry.commit("north", "DELETE FROM exam");

@@ -58,7 +58,7 @@ class ExplainerTest {
         return bench.engine("south")
                 .why(exams("south"), List.of(new Value.Int(exam)))
                 .cells()
-                .get(GRADE)
+                .getFirst()
                 .sources();
     }
 

@@ -18,9 +18,11 @@ import org.crosswalk.core.recovery.Layers;
 import org.crosswalk.core.recovery.Recovery;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Replay;
+import org.crosswalk.core.replay.Retrospect;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.tracing.Traced;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.request.IdBlocks;
 import org.crosswalk.request.IdMaker;
@@ -95,6 +97,10 @@ final class Core {
         meta.serial = replay.serial;
         meta.save(batch);
         batch.commit();
+    }
+
+    Traced traced() {
+        return new Traced(plan, rows, new Retrospect(replay), delivery, gate, visibility, holds, () -> !jobs.isEmpty());
     }
 
     Editor editor() {

@@ -17,18 +17,25 @@ import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.tracing.Explainer;
+import org.crosswalk.core.tracing.PremiseSearch;
+import org.crosswalk.core.tracing.ReceiptSearch;
 import org.crosswalk.engine.Conflicts;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.protocol.TransactionId;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
@@ -319,8 +326,18 @@ public final class ThirdEngine implements Engine {
                 : explainer().conflicts(table, afterKey);
     }
 
+    @Override
+    public Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers) {
+        return new ReceiptSearch(core.traced(), transaction, carriers);
+    }
+
+    @Override
+    public Search<Premises> premises(TransactionId transaction, Mapping mapping, List<List<Long>> witnesses) {
+        return new PremiseSearch(core.traced(), transaction, mapping, witnesses);
+    }
+
     private Explainer explainer() {
-        return new Explainer(core.plan, core.batch, core.rows, core.visibility);
+        return new Explainer(core.traced());
     }
 
     @Override

@@ -8,9 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Mapping.Atom;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -239,18 +237,5 @@ public final class Atlas {
 
     public boolean isRanked(int origin) {
         return trusts.isRanked(origin);
-    }
-
-    /** The names of the mappings between the tables of a route. Those whose rows were kept count. */
-    public List<String> mappingsOn(IntPredicate isOnRoute) {
-        return numbers.versions().stream()
-                .filter(version -> version.fate() == Fate.IN_FORCE || version.fate() == Fate.KEPT)
-                .map(Version::mapping)
-                .filter(mapping -> mapping.body().stream()
-                                .anyMatch(atom -> isOnRoute.test(id(mapping.source(), atom.table())))
-                        && mapping.head().stream().anyMatch(atom -> isOnRoute.test(id(mapping.target(), atom.table()))))
-                .map(Mapping::name)
-                .distinct()
-                .toList();
     }
 }

@@ -7,19 +7,15 @@ import java.util.Map;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.engine.Conflicts;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Status;
-import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -30,30 +26,28 @@ public final class Explainer {
     private static final int COLLISIONS_NAMED = 3;
     private static final int ORPHANS_NAMED = 5;
 
+    private final Traced traced;
+    private final Sources sources;
     private final Plan plan;
     private final Rows rows;
     private final Visibility visibility;
     private final Collisions collisions;
 
-    public Explainer(Plan plan, Batch batch, Rows rows, Visibility visibility) {
-        this.plan = plan;
-        this.rows = rows;
-        this.visibility = visibility;
-        collisions = new Collisions(batch, visibility);
+    public Explainer(Traced traced) {
+        this.traced = traced;
+        sources = new Sources(traced);
+        plan = traced.plan();
+        rows = traced.rows();
+        visibility = traced.visibility();
+        collisions = new Collisions(rows.batch, visibility);
     }
 
     public Explanation why(Table table, List<Value> key) {
-        return why(plan.rel(table.name()), key);
-    }
-
-    private Explanation why(Rel rel, List<Value> key) {
-        return new RowHistory(plan, rows, visibility, rel, key).explain(orphans(rel, key));
+        return RowHistory.explain(traced, sources, plan.rel(table.name()), key);
     }
 
     private Explanation why(Row row) {
-        return why(
-                row.rel,
-                row.key.stream().map(visibility.tables().binding::resolve).toList());
+        return RowHistory.explain(traced, sources, row.rel, row.key);
     }
 
     /** The contested rows in the next stretch of a table. They have no index, which every edit would pay for. */
@@ -88,11 +82,8 @@ public final class Explainer {
     public Status.Rows collisions(Status.Rows repeated) {
         List<String> named = new ArrayList<>(repeated.rows());
         for (Key id : collisions.first(COLLISIONS_NAMED)) {
-            Explanation row = why(rows.get(id));
-            named.add(Loss.in(row).stream()
-                    .findFirst()
-                    .map(Loss::message)
-                    .orElseGet(() -> row.table().describe(row.table().key(), row.key())));
+            Row row = rows.get(id);
+            named.add(row.rel.table.describe(row.rel.table.key(), traced.resolved(row.key)));
         }
         return new Status.Rows(
                 collisions.count() + repeated.count(), named.subList(0, Math.min(named.size(), COLLISIONS_NAMED)));
@@ -103,18 +94,11 @@ public final class Explainer {
         List<String> keys = new ArrayList<>();
         for (Rel.Access access : plan.strays) {
             for (Row row : rows.find(access, List.of(Value.NULL), null, Integer.MAX_VALUE)) {
-                if (!orphans(row.rel, row.key).isEmpty()) {
+                if (!RowHistory.orphans(traced, row).isEmpty()) {
                     keys.add(row.rel.table.describe(row.rel.table.key(), row.key));
                 }
             }
         }
         return new Status.Rows(keys.size(), keys.subList(0, Math.min(keys.size(), ORPHANS_NAMED)));
-    }
-
-    /** A correction of a row whose end is held still shows. */
-    private List<Mark> orphans(Rel rel, List<Value> key) {
-        return new Tables(plan, rows.present()).orphans(rel, key).isEmpty()
-                ? List.of()
-                : visibility.tables().orphans(rel, key);
     }
 }

@@ -1,12 +1,14 @@
 package org.crosswalk.core.tracing;
 
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
@@ -15,147 +17,240 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.core.replay.Rows;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Explanation.Fate;
 import org.crosswalk.protocol.Explanation.Source;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
 /** Every value that has reached one row and still counts, or would, with what has become of it. */
 final class RowHistory {
     private static final Fate SHOWN = new Fate(Explanation.State.SHOWN, null, null);
+    private static final Fate AGREES = new Fate(Explanation.State.AGREES, null, null);
+    static final Fate ORPHANED = new Fate(
+            Explanation.State.ORPHANED,
+            null,
+            "the row that it was made in is no longer there; make the edit again where it belongs, and undo this one");
 
+    private final Traced traced;
+    private final Sources sources;
     private final Plan plan;
-    private final Rows rows;
-    private final Visibility visibility;
     private final Rel rel;
     private final List<Value> key;
-    private final List<Source> existence = new ArrayList<>();
-    private final List<List<Source>> columns;
+    private final List<Row> items;
 
-    RowHistory(Plan plan, Rows rows, Visibility visibility, Rel rel, List<Value> key) {
-        this.plan = plan;
-        this.rows = rows;
-        this.visibility = visibility;
+    /** By column, or {@link Authorship#ROW}. */
+    private final Map<Integer, List<Source>> found = new HashMap<>();
+
+    private RowHistory(Traced traced, Sources sources, Rel rel, List<Value> key) {
+        this.traced = traced;
+        this.sources = sources;
         this.rel = rel;
-        this.key = key;
-        columns = Stream.<List<Source>>generate(ArrayList::new).limit(rel.width).toList();
+        this.key = traced.resolved(key);
+        plan = traced.plan();
+        items = new ArrayList<>(traced.spellings(rel, this.key));
     }
 
-    Explanation explain(List<Mark> orphans) {
-        Tables shown = visibility.tables();
+    static Explanation explain(Traced traced, Sources sources, Rel rel, List<Value> key) {
+        return new RowHistory(traced, sources, rel, key).explain();
+    }
+
+    /** The own edits under an item's key that have found no row. A correction of a row whose end is held still shows. */
+    static List<Mark> orphans(Traced traced, Row item) {
+        return new Tables(traced.plan(), traced.rows().present())
+                        .orphans(item.rel, item.key)
+                        .isEmpty()
+                ? List.of()
+                : traced.visibility().tables().orphans(item.rel, item.key);
+    }
+
+    private Explanation explain() {
+        List<Row> spellings = List.copyOf(items);
+        spellings.forEach(item -> orphans(traced, item)
+                .forEach(mark -> add(mark.column(), mark.cell(), mark.cell().author(), ORPHANED)));
+        Tables shown = traced.visibility().tables();
         Image live = shown.row(rel, key);
         if (live != null) {
-            add(live, SHOWN, (cell, column) -> fate(cell, live.winner(column)));
-        } else {
-            shown.ghosts(rel, key).stream()
-                    .findFirst()
-                    .map(ghost -> shown.ghost(rel, ghost))
-                    .ifPresent(ghost -> {
-                        Fate fate = fateOfGhost(ghost.life());
-                        add(ghost, fate, (_, _) -> fate);
-                    });
+            addLive(live);
         }
-        for (List<Value> spelling : new Tables(plan, rows.present()).spellings(rel, rel.key, key)) {
-            addHidden(rows.get(rel, spelling));
-        }
-        Fate orphaned = new Fate(Explanation.State.ORPHANED, null, "it has found no row");
-        orphans.forEach(orphan -> columns.get(orphan.column()).add(source(orphan.cell(), orphaned)));
-        List<Explanation.Cell> cells = IntStream.range(0, rel.width)
-                .mapToObj(column ->
-                        new Explanation.Cell(rel.table.columns().get(column).name(), columns.get(column)))
-                .toList();
-        return new Explanation(rel.table, key, live == null ? null : List.of(live.values()), existence, cells);
-    }
-
-    private void add(Image row, Fate ofRow, BiFunction<Cell, Integer, Fate> ofCell) {
-        row.witnesses().forEach(witness -> existence.add(source(witness.claim().support(), ofRow)));
-        for (int column = 0; column < rel.width; column++) {
-            for (Cell cell :
-                    rel.keyPlace[column] >= 0 ? List.<Cell>of() : row.cells().get(column)) {
-                columns.get(column).add(source(cell, ofCell.apply(cell, column)));
+        List<Image.Piece> ghosts = shown.ghosts(rel, key);
+        for (Image.Piece ghost : ghosts) {
+            if (ghost.life().isHidden || (live == null && ghost.equals(ghosts.getFirst()))) {
+                addGhost(shown.ghost(rel, ghost));
             }
         }
+        spellings.forEach(this::addUnseen);
+        List<Explanation.Cell> cells = valueColumns()
+                .mapToObj(column ->
+                        new Explanation.Cell(rel.table.columns().get(column).name(), of(column)))
+                .toList();
+        return new Explanation(rel.table, key, live == null ? null : List.of(live.values()), of(Authorship.ROW), cells);
+    }
+
+    private IntStream valueColumns() {
+        return IntStream.range(0, rel.width).filter(column -> rel.keyPlace[column] < 0);
+    }
+
+    private void addLive(Image row) {
+        addSupports(row, SHOWN, AGREES);
+        valueColumns()
+                .forEach(column -> Stream.concat(row.cells().get(column).stream(), cleared(row, column))
+                        .filter(cell -> !isEcho(cell, row.cells().get(column)))
+                        .forEach(cell -> add(row, column, cell, fate(row, column, cell))));
+    }
+
+    /** What comes back of this peer's own value says nothing new, and its way leads through rows that have no part in this one. */
+    private boolean isEcho(Cell cell, List<Cell> others) {
+        return cell.author().origin() == plan.self
+                && cell.route().tables().anyMatch(table -> plan.tables.stream().noneMatch(own -> own.id == table))
+                && others.stream()
+                        .anyMatch(typed -> typed.route().size() == 1
+                                && typed.kind() == Cell.Kind.ENTERED
+                                && valueOf(typed).equals(valueOf(cell)));
+    }
+
+    private Value valueOf(Cell cell) {
+        return traced.visibility().tables().binding.resolve(cell.value());
+    }
+
+    /** The values that are still claimed, and that an own NULL keeps out of the cell. */
+    private static Stream<Cell> cleared(Image row, int column) {
+        Tau upTo = row.cells().get(column).stream()
+                .filter(cell -> cell.kind() == Cell.Kind.NULL)
+                .map(Cell::saw)
+                .reduce(Tau.NONE, Tau::max);
+        return Stream.concat(
+                        row.witnesses().stream().map(Image.Witness::claim),
+                        row.parts().stream().flatMap(part -> part.life().patches.stream()))
+                .flatMap(claim -> Authorship.cells(claim, column))
+                .filter(cell -> cell.kind() == Cell.Kind.ENTERED
+                        && cell.route().size() > 1
+                        && cell.age().isAtMost(upTo))
+                .map(cell -> cell.with(cell.value(), Cell.Kind.REPLACED));
+    }
+
+    private void addGhost(Image ghost) {
+        Life life = ghost.life();
+        String by = plan.name(life.left);
+        String how = traced.heirOf(rel, life).isPresent()
+                ? " renamed it"
+                : life.isDeleted ? " deleted it" : " deleted or changed what it was made from";
+        Fate gone = new Fate(life.isHidden ? Explanation.State.OVERRIDDEN : Explanation.State.REMOVED, by, by + how);
+        Fate cameLater = life.isHidden ? new Fate(Explanation.State.HIDDEN, by, by + how) : gone;
+        addSupports(ghost, gone, gone);
+        valueColumns()
+                .forEach(column -> ghost.cells()
+                        .get(column)
+                        .forEach(cell -> add(ghost, column, cell, cell.age().isAfter(life.left) ? cameLater : gone)));
+    }
+
+    private void addSupports(Image row, Fate ofFirst, Fate ofOthers) {
+        row.parts().stream()
+                .map(part -> traced.rows().get(rel, part.key()))
+                .filter(item -> !items.contains(item))
+                .forEach(items::add);
+        row.witnesses()
+                .forEach(witness -> add(
+                        row,
+                        Authorship.ROW,
+                        witness.claim().support(),
+                        of(Authorship.ROW).isEmpty() ? ofFirst : ofOthers));
     }
 
     /** What is held or has not arrived whole. The readers' checkpoint tells whether any of that is archived. */
-    private void addHidden(Row item) {
+    private void addUnseen(Row item) {
         if (item.shownBase != item.base) {
-            rows.reach(item, Tau.NONE);
+            traced.rows().reach(item, Tau.NONE);
         }
-        for (Event event : item.events) {
-            if (!event.stands() || event.counted || event.kind == State.END || visibility.shows(event)) {
-                continue;
-            }
-            Fate fate = visibility.isHeld(event)
-                    ? new Fate(Explanation.State.HELD, plan.name(event.txn), null)
-                    : new Fate(Explanation.State.ARRIVING, plan.name(event.txn), null);
-            if (event.kind == State.START && event.body.exists()) {
-                existence.add(source(event.body.support(), fate));
-            }
-            for (int column = 0; column < Math.min(rel.width, event.body.cells().length); column++) {
-                if (rel.keyPlace[column] < 0
-                        && event.body.cell(column) instanceof Cell cell
-                        && cell.kind() == Cell.Kind.ENTERED) {
-                    addUnlessKnown(columns.get(column), source(cell, fate));
-                }
+        for (Event event : List.copyOf(item.events)) {
+            if (event.stands()
+                    && Authorship.gives(event.kind)
+                    && event.body.isForReaders()
+                    && !traced.visibility().shows(event)) {
+                Fate fate = traced.holdOf(traced.hiderOf(event)) instanceof Hold hold
+                        ? new Fate(Explanation.State.HELD, hold.transaction(), hold.message())
+                        : new Fate(Explanation.State.ARRIVING, null, null);
+                IntStream.concat(IntStream.of(Authorship.ROW), valueColumns())
+                        .forEach(column -> Authorship.cells(event.body, column)
+                                .forEach(cell -> add(column, cell, Authorship.of(cell, event.body), fate)));
             }
         }
     }
 
-    private static void addUnlessKnown(List<Source> sources, Source more) {
-        if (sources.stream()
-                .noneMatch(known -> known.transaction().equals(more.transaction())
-                        && known.value().equals(more.value()))) {
-            sources.add(more);
+    private Fate fate(Image row, int column, Cell cell) {
+        Cell winner = row.winner(column);
+        if (valueOf(cell).equals(valueOf(winner))) {
+            return of(column).stream().anyMatch(known -> known.fate().equals(SHOWN)) ? AGREES : SHOWN;
         }
-    }
-
-    private Fate fateOfGhost(Life life) {
-        boolean isRenamed =
-                rows.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth)), null, Integer.MAX_VALUE).stream()
-                        .anyMatch(other -> other.state().live(rel) instanceof Life next
-                                && next.birth.equals(life.birth)
-                                && next.since.isAtLeast(life.left));
-        String because = life.isDeleted ? "the row was deleted here" : "nothing supports the row any more";
-        return new Fate(
-                life.isHidden ? Explanation.State.OVERRIDDEN : Explanation.State.REMOVED,
-                plan.name(life.left),
-                isRenamed ? "the row was renamed" : because);
-    }
-
-    private Fate fate(Cell cell, Cell winner) {
-        if (cell.value().equals(winner.value())) {
-            return cell.equals(winner) ? SHOWN : new Fate(Explanation.State.AGREES, null, null);
-        }
-        String by = plan.name(winner.author());
+        String by = plan.name(
+                cell.kind() == Cell.Kind.REPLACED ? replacer(column, cell).orElse(winner.author()) : winner.author());
         return switch (cell.kind()) {
-            case ENTERED ->
+            case ENTERED -> new Fate(Explanation.State.LOST, by, whyStronger(winner.author(), cell.author()));
+            case REPLACED -> new Fate(Explanation.State.OVERRIDDEN, by, by + " replaced it");
+            case DEFAULT -> new Fate(Explanation.State.FILLED, by, "an entered value beats a default");
+            case PLACEHOLDER, NULL ->
                 new Fate(
-                        Explanation.State.LOST,
+                        Explanation.State.FILLED,
                         by,
-                        rel.rank(winner.author()) > rel.rank(cell.author())
-                                ? "that one ranks higher"
-                                : "that one is later");
-            case REPLACED -> new Fate(Explanation.State.OVERRIDDEN, by, "an edit has replaced it");
-            default -> new Fate(Explanation.State.FILLED, by, "nobody entered it");
+                        winner.value().isReal()
+                                ? "a real value beats a placeholder"
+                                : "one placeholder stands for both");
         };
     }
 
-    private Source source(Cell cell, Fate fate) {
-        return new Source(
-                visibility.tables().binding.resolve(cell.value()),
-                plan.atlas.numbers.name(cell.author().origin()),
-                plan.name(cell.author()),
-                cell.author().sortable(),
-                Instant.ofEpochMilli(cell.author().wallMs()),
-                cell.route().size() <= 1 ? List.of() : plan.atlas.mappingsOn(cell.route()::touches),
-                List.of(),
-                fate,
-                false,
-                !cell.isInsert());
+    /** The first own edit that has seen a value, and is not undone. The row's state remembers only the last. */
+    private Optional<Tau> replacer(int column, Cell value) {
+        items.forEach(item -> traced.rows().reach(item, value.age()));
+        List<Event> own = items.stream()
+                .flatMap(item -> item.events.stream())
+                .filter(event -> event.stands() && event.source == State.OWN)
+                .toList();
+        Set<Tau> undone = own.stream()
+                .filter(event -> event.kind == State.UNDO)
+                .map(event -> event.body.latest())
+                .collect(Collectors.toSet());
+        return own.stream()
+                .flatMap(event -> Authorship.cells(event.body, column))
+                .filter(edit -> edit.saw().isAtLeast(value.age()) && !undone.contains(edit.author()))
+                .map(Cell::author)
+                .min(Tau::compareTo);
+    }
+
+    private String whyStronger(Tau winner, Tau loser) {
+        Numbers numbers = plan.atlas.numbers;
+        return rel.rank(winner) <= rel.rank(loser)
+                ? plan.name(winner) + " is later, and the ranks are equal"
+                : "%s ranks %s (%d) above %s (%d)"
+                        .formatted(
+                                numbers.name(plan.self),
+                                numbers.name(winner.origin()),
+                                rel.rank(winner),
+                                numbers.name(loser.origin()),
+                                rel.rank(loser));
+    }
+
+    /** What nobody has entered, such as a placeholder parent, goes with the transaction that began the row. */
+    private void add(Image row, int column, Cell cell, Fate fate) {
+        add(column, cell, cell.author().clock() > 1 ? cell.author() : row.life().since, fate);
+    }
+
+    /** The copies of one value are told once. */
+    private void add(int column, Cell cell, Tau author, Fate fate) {
+        if (author.clock() > 1 && (column == Authorship.ROW || !(cell.value() instanceof Value.Null))) {
+            Source more = sources.of(items, column, cell, author, fate);
+            if (of(column).stream()
+                    .noneMatch(known -> known.transaction().equals(more.transaction())
+                            && known.value().equals(more.value()))) {
+                of(column).add(more);
+            }
+        }
+    }
+
+    private List<Source> of(int column) {
+        return found.computeIfAbsent(column, _ -> new ArrayList<>());
     }
 }

@@ -167,10 +167,14 @@ public final class Constraints {
             } catch (ValueException e) {
                 // It is broken too if it cannot be computed.
             }
+            List<Integer> read = check.condition().slots();
             return new Flaw(
                     "check",
-                    table.name() + " breaks CHECK (" + check.text() + ")",
-                    Rel.ints(check.condition().slots()));
+                    table.describe(
+                                    read,
+                                    read.stream().map(column -> row[column]).toList()) + " breaks CHECK ("
+                            + check.text() + ")",
+                    Rel.ints(read));
         }
         return null;
     }

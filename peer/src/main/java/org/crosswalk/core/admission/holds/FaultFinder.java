@@ -132,7 +132,12 @@ final class FaultFinder {
         List<Row> weighed = rivals.stream()
                 .flatMap(rival -> blame.items(rival, rival.rel.key).stream())
                 .toList();
-        return new Fault("unique", "another row has " + unique.describe(values), loser, weakest, weighed);
+        return new Fault(
+                "unique",
+                "another row already has " + unique.describe(values) + ", which is UNIQUE",
+                loser,
+                weakest,
+                weighed);
     }
 
     /** A row has no id, since another has the one that it was given. */
@@ -183,8 +188,8 @@ final class FaultFinder {
     }
 
     private Fault missingParent(Row child, Reference reference, Value[] values) {
-        String message =
-                child.rel.table.name() + " refers to " + reference.parent().describe(values) + ", which is not there";
+        String message = "a row of " + child.rel.table.name() + " refers to "
+                + reference.parent().describe(values) + ", which would not exist";
         if (purpose != Purpose.HOLD) {
             return new Fault("foreign_key", message, child, Tau.NONE, List.of());
         }

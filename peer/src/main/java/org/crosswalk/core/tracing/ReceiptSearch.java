@@ -1,0 +1,109 @@
+package org.crosswalk.core.tracing;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
+import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out how far a transaction has come here: whether it has had its turn, what has become of it in each row, and who was sent it. */
+public final class ReceiptSearch implements Search<Optional<Receipt>> {
+    private final Traced traced;
+    private final Tau txn;
+    private final boolean isOwn;
+    private final boolean isPassing;
+    private final Sources sources;
+    private final Touched touched;
+    private final Recipients recipients;
+    private final Iterator<Key> items;
+    private final Iterator<Key> speakers;
+    private final Set<String> originsOfDeleted = new TreeSet<>();
+
+    private Receipt.State state = Receipt.State.SHOWN;
+    private @Nullable Hold hold;
+    private @Nullable Loss loss;
+    private int rows;
+    private int removedRows;
+    private boolean acceptsDelete;
+
+    /** @param with the transactions with which neighbours have sent it here. Mostly that is itself alone */
+    public ReceiptSearch(Traced traced, TransactionId transaction, List<TransactionId> with) {
+        this.traced = traced;
+        txn = traced.stampOf(transaction);
+        List<Tau> carriers = with.stream().map(traced::stampOf).toList();
+        isOwn = txn.origin() == traced.plan().self;
+        isPassing = traced.hasJobs().getAsBoolean() && traced.rows().isUnsettled.test(txn);
+        sources = new Sources(traced);
+        touched = new Touched(traced, txn, carriers);
+        recipients = new Recipients(traced, txn);
+        items = touched.items();
+        speakers = touched.speakers();
+        if (traced.holdOf(txn) != null) {
+            keptBackBy(txn);
+        } else if (!isOwn) {
+            carriers.stream().filter(traced.gate()::isOpen).findFirst().ifPresent(this::keptBackBy);
+        }
+    }
+
+    private void keptBackBy(Tau other) {
+        hold = traced.holdOf(other);
+        state = hold == null ? Receipt.State.NOT_YET : Receipt.State.HELD;
+    }
+
+    @Override
+    public boolean advance() {
+        if (state == Receipt.State.SHOWN && items.hasNext()) {
+            visit(traced.rows().get(items.next()));
+        } else if (speakers.hasNext()) {
+            recipients.visit(traced.rows().get(speakers.next()));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void visit(Row item) {
+        List<Event> events = touched.eventsIn(item);
+        if (events.isEmpty()) {
+            return;
+        }
+        RowReceipt row = new RowReceipt(traced, sources, txn, item, events);
+        rows++;
+        removedRows += row.isRemoved() ? 1 : 0;
+        acceptsDelete |= row.isAcceptedDelete();
+        row.originsOfDeleted().forEach(originsOfDeleted::add);
+        row.keptBackBy().ifPresent(this::keptBackBy);
+        if (loss == null || !loss.isLossOf(traced.plan().name(txn))) {
+            row.losses().stream().findFirst().ifPresent(found -> loss = found);
+        }
+    }
+
+    /** Nothing if this peer would be its origin, and has committed no such transaction. */
+    @Override
+    public Optional<Receipt> result() {
+        if (isOwn && traced.rows().batch.get(Space.LOG.key().tau(txn)) == null) {
+            return Optional.empty();
+        }
+        boolean shows = state == Receipt.State.SHOWN;
+        return Optional.of(new Receipt(
+                shows && !isOwn && rows == 0 && !touched.hasCounts() ? Receipt.State.UNAFFECTED : state,
+                hold,
+                shows ? loss : null,
+                shows && !isOwn && rows > 0 && removedRows == rows,
+                List.copyOf(originsOfDeleted),
+                acceptsDelete && !isOwn,
+                recipients.byName(),
+                isPassing));
+    }
+}

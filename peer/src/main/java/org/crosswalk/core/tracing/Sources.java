@@ -1,0 +1,86 @@
+package org.crosswalk.core.tracing;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/** Says of a value in a row who entered it and how it came, from the event that brought it. */
+final class Sources {
+    private record Arrival(Row item, Event event, Route route) {}
+
+    private record WayKey(Rel rel, Route route, String origin, int feed) {}
+
+    private static final int OWN_EDITS = 0;
+
+    private final Traced traced;
+    private final Plan plan;
+    private final Map<WayKey, List<String>> ways = new HashMap<>();
+
+    Sources(Traced traced) {
+        this.traced = traced;
+        plan = traced.plan();
+    }
+
+    /** {@code items} are those that the row is made of. A default has come as its row did. */
+    Explanation.Source of(List<Row> items, int column, Cell cell, Tau author, Explanation.Fate fate) {
+        String origin = plan.atlas.numbers.name(author.origin());
+        Optional<Arrival> derived = arrival(items, column, author, cell.route()::equals)
+                .or(() -> arrival(items, Authorship.ROW, author, _ -> true))
+                .filter(found -> found.event.feed() != OWN_EDITS);
+        return new Explanation.Source(
+                column == Authorship.ROW
+                        ? new Value.Bool(true)
+                        : traced.visibility().tables().binding.resolve(cell.value()),
+                origin,
+                plan.name(author),
+                author.sortable(),
+                Instant.ofEpochSecond(author.wallMs() / 1000),
+                derived.map(found -> ways.computeIfAbsent(
+                                new WayKey(found.item.rel, found.route, origin, found.event.feed()), this::way))
+                        .orElse(List.of()),
+                derived.map(found -> Witness.of(plan, found.item, found.event).numbers())
+                        .orElse(List.of()),
+                fate,
+                false,
+                !cell.isInsert());
+    }
+
+    /** The archive is read only if no event in hand has brought it. */
+    private Optional<Arrival> arrival(List<Row> items, int column, Tau author, Predicate<Route> isItsRoute) {
+        Supplier<Optional<Arrival>> inHand = () -> items.stream()
+                .flatMap(item -> item.events.reversed().stream()
+                        .filter(event -> !event.isAnti() && Authorship.gives(event.kind))
+                        .flatMap(event -> Authorship.cells(event.body, column)
+                                .filter(cell ->
+                                        Authorship.of(cell, event.body).equals(author) && isItsRoute.test(cell.route()))
+                                .map(cell -> new Arrival(item, event, cell.route()))))
+                .findFirst();
+        return inHand.get().or(() -> {
+            items.forEach(item -> traced.rows().reach(item, author));
+            return inHand.get();
+        });
+    }
+
+    private List<String> way(WayKey key) {
+        String sender = traced.delivery().links.stream()
+                .filter(link -> link.eventFeed() == key.feed)
+                .map(Link::name)
+                .findFirst()
+                .orElse(plan.peers.get(plan.self));
+        return Way.of(plan, key.rel, key.route, key.origin, sender);
+    }
+}
