@@ -53,19 +53,20 @@ final class OldPlaying {
         List<Sentence> plot = scenario.plot();
         List<Integer> wanted = UpgradePoint.sentencesOf(plot);
         List<Recording.Point> points = new ArrayList<>();
+        int passed = 0;
         try {
             OldPlaying playing = new OldPlaying(release, scenario);
             playing.start(scenario.peersThatStart());
-            for (int i = 0; points.size() < wanted.size(); i++) {
-                if (wanted.contains(i)) {
-                    points.add(playing.point(i));
+            for (; passed < plot.size(); passed++) {
+                if (wanted.contains(passed)) {
+                    points.add(playing.point(passed));
                 }
-                playing.play(plot.get(i));
+                playing.play(plot.get(passed));
             }
         } catch (AssertionError _) {
-            // The points up to here stand. The judge counts the rest as not reached.
+            // The points up to here stand. The rest are not judged.
         }
-        return new Recording(MoreFiles.getNameWithoutExtension(file), Files.readAllLines(file), points);
+        return new Recording(MoreFiles.getNameWithoutExtension(file), Files.readAllLines(file), passed, points);
     }
 
     private Foreign type(String name) {

@@ -17,8 +17,9 @@ import java.util.zip.GZIPOutputStream;
  * What an old release made of a scenario, at each point up to the first sentence that it fell short of.
  *
  * @param text the scenario as it was then
+ * @param passed how many sentences came before that one
  */
-record Recording(String name, List<String> text, List<Point> points) {
+record Recording(String name, List<String> text, int passed, List<Point> points) {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String ENDING = ".json.gz";
 

@@ -20,7 +20,9 @@ final class UpgradeJudge {
         RENAMED,
         /** The releases differ on this scenario. The tables are as if this one had played it all, and the rest passed. */
         AS_RETYPED,
-        /** The rest passed, but the tables are as neither release has them. */
+        /** The tables are as one of the releases has them, and the rest fails only where the old release did, or later. */
+        STILL_SHORT,
+        /** The tables are as neither release has them. */
         CHANGED,
         FAILED,
         /** The old release fell short before that sentence, or this one fails the scenario without any upgrade. */
@@ -94,7 +96,9 @@ final class UpgradeJudge {
             playing.play();
             verdict = compare(point, requireNonNull(playing.upgraded()));
         } catch (AssertionError e) {
-            verdict = Verdict.FAILED;
+            verdict = playing.reached() >= recording.passed() && playing.upgraded() instanceof Contents after
+                    ? (compare(point, after) == Verdict.CHANGED ? Verdict.CHANGED : Verdict.STILL_SHORT)
+                    : Verdict.FAILED;
             detail = e.getMessage() + "\n";
         }
         if (playing.upgraded() instanceof Contents after) {

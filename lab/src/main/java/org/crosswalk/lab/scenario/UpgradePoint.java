@@ -35,6 +35,7 @@ final class UpgradePoint {
     private final Story story;
     private final Map<String, List<byte[]>> oldBackups;
     private @Nullable Contents upgraded;
+    private int reached;
 
     UpgradePoint(Scenario scenario, Network network, Recording.Point point) {
         this.scenario = scenario;
@@ -77,11 +78,17 @@ final class UpgradePoint {
         return upgraded;
     }
 
+    /** The position of the last sentence that it has begun. */
+    int reached() {
+        return reached;
+    }
+
     /** Fails as the scenario does. Steps begin anew at an upgrade, so what is said of them is left out. */
     void play() throws IOException {
         List<Sentence> plot = scenario.plot();
         Predicate<Sentence> isOfSteps = isOfSteps(backend, story);
         scenario.play(story, backend, history, "upgraded", i -> {
+            reached = i;
             Sentence sentence = plot.get(i);
             if (i < point.sentence()) {
                 return sentence.head().matches("the (line|clock) .*");
