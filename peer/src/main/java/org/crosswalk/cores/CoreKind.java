@@ -2,9 +2,9 @@ package org.crosswalk.cores;
 
 import java.util.Locale;
 import java.util.function.Function;
-import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.upgrade.Engines;
 import org.crosswalk.engine.Coroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
@@ -22,7 +22,7 @@ import org.crosswalk.store.Store;
 public enum CoreKind {
     SECOND(4, 9),
     /** Its format is not released. It is for trials, until it does all that the second does: see journal/two-cores-side-by-side.md. */
-    THIRD(1000, 1000);
+    THIRD(4, 10);
 
     public static final String VARIABLE = "CROSSWALK_CORE";
 
@@ -60,7 +60,7 @@ public enum CoreKind {
         return switch (this) {
             case SECOND ->
                 new SecondEngine(network, identity, store, org.crosswalk.completion.Limits.USUAL, coroutines);
-            case THIRD -> new ThirdEngine(network, identity, store, limits);
+            case THIRD -> Engines.open(network, identity, store, limits);
         };
     }
 

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Roster;
@@ -34,6 +36,7 @@ public final class Instance {
     private final Driver driver;
     private final Tables tables;
     private final LongUnaryOperator streamSeries;
+    private final BooleanSupplier isToBeReopened;
     private long lastForgotten;
     private List<Long> keysNoted = List.of();
     private boolean stopped;
@@ -46,6 +49,7 @@ public final class Instance {
         this.store = store;
         this.links = links;
         streamSeries = engine.streamSeries();
+        isToBeReopened = () -> engine instanceof PictureEngine picture && picture.hasServed();
         steps = new Steps(engine.stepSeries(), engine.lastStep(), published -> tables().publish(published), meters);
         driver = new Driver(engine, store, links, steps, meters);
         tables = new Tables(tablesFolder, peer, engine.stepSeries(), engine.lastStep(), new EngineFeed(driver));
@@ -121,6 +125,11 @@ public final class Instance {
                 .completeOnTimeout(null, patienceMs, MILLISECONDS)
                 .join();
         return Optional.ofNullable(version);
+    }
+
+    /** Whether it shows the rows from before an upgrade, and the next instance would show those after it. */
+    public boolean isToBeReopened() {
+        return isToBeReopened.getAsBoolean();
     }
 
     boolean isStuck() {

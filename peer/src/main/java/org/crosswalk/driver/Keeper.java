@@ -207,6 +207,7 @@ public final class Keeper {
         Instance opened;
         boolean isRestored;
         try {
+            Upgrade.endIfDue(store, network.peer(name), data);
             lastVersion.check(store);
             isRestored = CoreKind.chosen().isRestored(store);
             Identity identity = new Identity(

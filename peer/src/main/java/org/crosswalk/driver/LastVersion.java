@@ -63,7 +63,8 @@ final class LastVersion {
         }
     }
 
-    private @Nullable Version read() {
+    @Nullable
+    Version read() {
         try {
             Matcher line = LINE.matcher(Files.readString(file));
             return line.matches() ? new Version(number(line, 1), number(line, 2), number(line, 3)) : null;

@@ -12,15 +12,14 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
+import org.crosswalk.driver.Upgrade;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Past;
 import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Reset;
 import org.crosswalk.rocks.DataFolder;
-import org.crosswalk.rocks.RocksStore;
 import org.jspecify.annotations.Nullable;
 
 /** A peer with all its parts, running in this process. */
@@ -73,12 +72,7 @@ public final class RunningPeer implements AutoCloseable {
         Sockets sockets = new Sockets();
         try {
             if (data.hasEarlierFormat()) {
-                try (RocksStore store = RocksStore.open(data.store())) {
-                    Reset.requireReadable(
-                            store,
-                            network.peer(name),
-                            new Applied(networkFolder).past().firstDefaults());
-                }
+                Upgrade.begin(data, network, name, credentials);
             }
             data.tieTo(credentials);
             RunningPeer peer = new RunningPeer(networkFolder, network, name, keyring, data, sockets);
@@ -96,6 +90,10 @@ public final class RunningPeer implements AutoCloseable {
     /** Asks its engine. It must not be paused. */
     <T> T read(Function<Engine, T> question) {
         return Objects.requireNonNull(shift).keeper().instance().read(question).join();
+    }
+
+    boolean isToBeReopened() {
+        return shift instanceof Shift current && current.keeper().instance().isToBeReopened();
     }
 
     /** Closes its store. Clients stay connected, and their requests wait. */

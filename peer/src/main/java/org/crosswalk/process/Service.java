@@ -58,10 +58,17 @@ public final class Service implements AutoCloseable {
         Heap heap = new Heap();
         while (!peer.awaitEnd(Duration.ofSeconds(1))) {
             follow();
+            endUpgrade();
             heap.shrinkIfSlack();
         }
         synchronized (this) {
             return isClosed;
+        }
+    }
+
+    private synchronized void endUpgrade() throws IOException, InterruptedException {
+        if (!isClosed && peer.isToBeReopened()) {
+            reopen(network);
         }
     }
 
@@ -99,7 +106,7 @@ public final class Service implements AutoCloseable {
 
     /** Returns why it has kept the old definition, or nothing. */
     private String reopen(Network next) throws IOException, InterruptedException {
-        LOG.info("taking up a new definition");
+        LOG.info(next.equals(network) ? "ending the upgrade" : "taking up a new definition");
         boolean moves = !addresses(next).equals(addresses(network));
         if (moves) {
             peer.close();

@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.store.Store;
 
 /**
  * One peer's data folder, locked for as long as this is open. It has a {@link Label}. The folder may hold a user's files
@@ -26,10 +28,12 @@ public final class DataFolder implements AutoCloseable {
     private static final String STORE = "store";
     private static final String TABLES = "tables";
     private static final String LOCK = "lock";
+    private static final String CHANGED_BY_UPGRADE = "changed-by-upgrade.csv";
     private static final String SCRATCH = ".crosswalk-scratch";
 
     /** The last is what a new file system comes with. */
-    private static final Set<String> OWN_NAMES = Set.of(Label.FILE, STORE, TABLES, LOCK, SCRATCH, "lost+found");
+    private static final Set<String> OWN_NAMES =
+            Set.of(Label.FILE, STORE, TABLES, LOCK, SCRATCH, Replacement.CONVERTED, CHANGED_BY_UPGRADE, "lost+found");
 
     private final Path path;
     private final FileChannel lock;
@@ -50,7 +54,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public static boolean holdsData(Path path) {
-        return isOne(path) && Files.exists(path.resolve(STORE));
+        return isOne(path) && (Files.exists(path.resolve(STORE)) || Files.exists(path.resolve(Replacement.CONVERTED)));
     }
 
     public static String peerOf(Path path) throws IOException {
@@ -81,6 +85,7 @@ public final class DataFolder implements AutoCloseable {
                 throw new IOException(path + " holds the data of " + owner + ", not of " + peer);
             }
             DataFolder folder = new DataFolder(path, lock);
+            new Replacement(path, folder.store()).settle();
             folder.keepOthersOut();
             folder.emptyScratch();
             return folder;
@@ -127,29 +132,38 @@ public final class DataFolder implements AutoCloseable {
 
     /**
      * Ties the store to these keys, or fails if it was written with others. Under another network key its placeholders
-     * would get new names, and under another peer key the log that its neighbours keep could not be read. It
-     * also brings the label to today's format, so call it before the store is opened.
+     * would get new names, and under another peer key the log that its neighbours keep could not be read.
      */
     public void tieTo(Credentials credentials) throws IOException {
         Label label = Label.of(path);
-        String keys = credentials.fingerprint();
-        Label tied = new Label(label.peer(), keys);
-        if (label.equals(tied)) {
-            return;
+        Label tied = tied(hasEarlierFormat() ? label.format() : FORMAT, credentials);
+        if (!label.equals(tied)) {
+            tied.writeTo(path);
         }
+    }
+
+    /** Replaces a store of an earlier format, which must have been written with these keys, by what a conversion makes of it. */
+    public void convert(Credentials credentials, BiConsumer<Store, Store> conversion) throws IOException {
+        new Replacement(path, store()).make(conversion, tied(FORMAT, credentials));
+    }
+
+    private Label tied(int format, Credentials credentials) throws IOException {
+        Label label = Label.of(path);
+        String keys = credentials.fingerprint();
         boolean mayBeItsKeys =
                 label.keys().equals(keys) || (label.keys().isEmpty() && !credentials.tieAllTheirStores());
         if (Files.exists(store()) && !mayBeItsKeys) {
             throw wrongKeys(path, credentials.folder() + " has others");
         }
-        tied.writeTo(path);
+        return new Label(format, label.peer(), keys);
     }
 
     /** Makes another data folder with this store, which must be closed, and ties that to other keys. */
     public void copyTo(Path other, Credentials credentials) throws IOException {
         try (DataFolder copy = open(other, Label.of(path).peer());
                 Stream<Path> files = Files.list(store())) {
-            copy.tieTo(credentials);
+            Label label = Label.of(path);
+            new Label(label.format(), label.peer(), credentials.fingerprint()).writeTo(other);
             PrivateFiles.createFolder(copy.store());
             for (Path file : files.toList()) {
                 Files.copy(file, copy.store().resolve(file.getFileName()));
@@ -184,6 +198,11 @@ public final class DataFolder implements AutoCloseable {
     /** The copy of the tables that serves queries, which can be made again from the store. */
     public Path tables() {
         return path.resolve(TABLES);
+    }
+
+    /** The list of the rows that an upgrade has changed, if it has changed any. */
+    public Path changedByUpgrade() {
+        return path.resolve(CHANGED_BY_UPGRADE);
     }
 
     /** Whoever uses the scratch folder of a running peer holds this. */

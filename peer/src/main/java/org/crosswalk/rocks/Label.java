@@ -44,8 +44,8 @@ record Label(int format, String peer, String keys) {
         return new Label(Integer.parseInt(format), fields.getProperty("peer", ""), fields.getProperty("keys", ""));
     }
 
-    /** Writes it with today's format. An earlier release then refuses the folder, which it would misread. */
+    /** With today's format, an earlier release refuses the folder, which it would misread. */
     void writeTo(Path folder) throws IOException {
-        PrivateFiles.write(folder.resolve(FILE), "format=" + FORMAT + "\npeer=" + peer + "\nkeys=" + keys + "\n");
+        PrivateFiles.write(folder.resolve(FILE), "format=" + format + "\npeer=" + peer + "\nkeys=" + keys + "\n");
     }
 }

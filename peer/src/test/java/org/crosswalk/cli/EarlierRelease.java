@@ -13,7 +13,8 @@ enum EarlierRelease {
     FORMAT_4("8910e27"),
     FORMAT_6("d496f29"),
     FORMAT_7("fc44f179"),
-    FORMAT_8("6bd11ff6");
+    FORMAT_8("6bd11ff6"),
+    FORMAT_9("0487a0ad");
 
     private final String commit;
 

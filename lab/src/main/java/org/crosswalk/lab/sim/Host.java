@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.upgrade.Conversion;
 import org.crosswalk.cores.CoreKind;
 import org.crosswalk.driver.ThreadCoroutine;
@@ -136,6 +137,9 @@ public final class Host {
                 name, networkKey, peerKey, hasRun, schedule.random().nextLong());
         Engine engine;
         try {
+            if (Picture.hasServed(disk)) {
+                Picture.drop(disk);
+            }
             engine = core.open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
         } catch (MemoryStore.Full _) {
             failed();

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.protocol.Edit;
@@ -146,5 +147,9 @@ final class Run {
             }
         }
         ready.frames().forEach(host::send);
+        if (engine instanceof PictureEngine picture && picture.hasServed() && owesNothing()) {
+            host.kill();
+            host.start();
+        }
     }
 }

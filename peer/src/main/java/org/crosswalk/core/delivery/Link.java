@@ -39,6 +39,8 @@ public final class Link implements Neighbour {
     /** The last edition that changed a mapping between the two. They talk only if both have it. */
     final Tau edition;
 
+    private boolean isStoodInFor;
+
     // What is stored.
 
     long life;
@@ -213,6 +215,16 @@ public final class Link implements Neighbour {
     @Override
     public boolean isRetired() {
         return isClosed;
+    }
+
+    @Override
+    public boolean isAwaited() {
+        return !isClosed && !isStoodInFor;
+    }
+
+    /** This peer's recovery does without it. */
+    public void standInFor() {
+        isStoodInFor = true;
     }
 
     @Override

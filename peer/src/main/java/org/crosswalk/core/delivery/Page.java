@@ -121,8 +121,9 @@ final class Page {
         return stuck > 0 && !isEnded;
     }
 
+    /** A transaction of an earlier release has no wave: it travels only in repairs. */
     boolean isSealed(Tau wave) {
-        return wave.isAtMost(mark) || isEnded;
+        return wave.isAtMost(mark) || isEnded || wave.isOld();
     }
 
     boolean isStuck(Tau wave) {

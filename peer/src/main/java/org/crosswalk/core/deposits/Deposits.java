@@ -62,6 +62,11 @@ public final class Deposits {
         return relays.computeIfAbsent(origin.peer(), _ -> new Relay(origin, batch, kept, neighbours));
     }
 
+    /** This peer recovers, but has lost none of the copies that it keeps. */
+    public void noteThatAllIsKept() {
+        returns.noteThatAllIsKept();
+    }
+
     public OwnLog log() {
         return log;
     }

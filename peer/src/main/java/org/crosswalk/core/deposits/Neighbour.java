@@ -16,6 +16,9 @@ public interface Neighbour {
 
     boolean isRetired();
 
+    /** Whether this peer's recovery waits for it. */
+    boolean isAwaited();
+
     /** What is said now goes out with this turn's frame. */
     boolean isGreeted();
 

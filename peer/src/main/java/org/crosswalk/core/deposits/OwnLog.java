@@ -22,6 +22,7 @@ public final class OwnLog implements Entries {
 
     private final Batch batch;
     private final Meta meta;
+    private final byte[] peerKey;
     private final SivCipher cipher;
     /** The latest small entries, by their predecessors. They spare a scan, and a second encryption. */
     private final SequencedMap<Tau, Entry> recent = new LinkedHashMap<>();
@@ -29,6 +30,7 @@ public final class OwnLog implements Entries {
     OwnLog(Batch batch, Meta meta, byte[] peerKey) {
         this.batch = batch;
         this.meta = meta;
+        this.peerKey = peerKey;
         cipher = new SivCipher(peerKey, "deposits");
     }
 
@@ -91,6 +93,12 @@ public final class OwnLog implements Entries {
     boolean takeBack(Tau stamp, byte[] encrypted) {
         Optional<byte[]> entry = cipher.decrypt(key(stamp).toBytes(), encrypted);
         entry.ifPresent(bytes -> batch.put(key(stamp), bytes));
+        if (entry.isEmpty()
+                && stamp.isOld()
+                && OldDeposits.open(peerKey, encrypted).orElse(null) instanceof OldDeposits.Page page) {
+            page.keep(batch);
+            return true;
+        }
         return entry.isPresent();
     }
 

@@ -42,6 +42,7 @@ final class Returns {
     private final KeptEntries kept;
     private final Losses losses;
     private final Exchange[] exchanges;
+    private boolean hasKeptAll;
 
     Returns(int self, Meta meta, List<? extends Neighbour> neighbours, OwnLog log, KeptEntries kept, Losses losses) {
         this.self = self;
@@ -53,8 +54,12 @@ final class Returns {
         exchanges = neighbours.stream().map(_ -> new Exchange()).toArray(Exchange[]::new);
     }
 
+    void noteThatAllIsKept() {
+        hasKeptAll = true;
+    }
+
     boolean hasAllFrom(Neighbour neighbour) {
-        return neighbour.isRetired() || exchanges[neighbour.index()].received == Extent.ALL;
+        return !neighbour.isAwaited() || exchanges[neighbour.index()].received == Extent.ALL;
     }
 
     void disconnected(Neighbour neighbour) {
@@ -83,7 +88,7 @@ final class Returns {
     }
 
     boolean hasNothingFrom(Neighbour neighbour) {
-        return !neighbour.isRetired() && exchanges[neighbour.index()].received == Extent.NONE;
+        return neighbour.isAwaited() && exchanges[neighbour.index()].received == Extent.NONE;
     }
 
     private void givePage(Neighbour taker, Exchange exchange) {
@@ -97,7 +102,7 @@ final class Returns {
         });
         exchange.given = exchange.lastGiven == null ? exchange.giving : exchange.given;
         exchange.isAsked = false;
-        Section.RETURNED.sayTo(taker).number(exchange.given.ordinal()).flag(meta.isRecovering);
+        Section.RETURNED.sayTo(taker).number(exchange.given.ordinal()).flag(meta.isRecovering && !hasKeptAll);
     }
 
     void readAsk(Neighbour taker) {

@@ -77,16 +77,15 @@ final class Commits {
         return new Outcome.Committed(core.plan.name(stamp), stamp.sortable(), accepted.generated());
     }
 
-    /** Runs a transaction as another copy of this peer has logged it. It cannot be refused, only held. */
-    void enter(Tau stamp, byte[] logged) {
-        List<Change> changes = Change.readLogged(core.plan, stamp, logged);
+    /** Runs a transaction that has been acknowledged already. It cannot be refused, only held. */
+    void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         core.meta.lastStamp = stamp;
-        core.meta.clock = stamp.clock();
+        core.meta.clock = Math.max(core.meta.clock, stamp.clock());
         Arrival arrival = new Arrival(core.gate, core.replay, stamp, Arrival.Kind.OWN, 0);
         Firing firing = core.replay.apply(changes, arrival);
         core.gate.file(arrival, false);
         core.holds.show(List.of(arrival.main()));
-        log(stamp, changes, null);
+        log(stamp, changes, memo);
         core.jobs.fire(firing, core.delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
 

@@ -2,6 +2,7 @@ package org.crosswalk.core.engine;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
@@ -15,6 +16,7 @@ import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.Layers;
+import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.recovery.Recovery;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Replay;
@@ -60,7 +62,7 @@ final class Core {
 
     long claimsSent;
 
-    Core(Plan plan, Identity identity, Store store, Limits limits, long nonce) {
+    Core(Plan plan, Identity identity, Store store, Limits limits, long nonce, BiFunction<Plan, Batch, Legacy> legacy) {
         this.plan = plan;
         this.limits = limits;
         batch = new Batch(store);
@@ -81,7 +83,8 @@ final class Core {
         recovery = new Recovery(
                 new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds),
                 clock,
-                new RepairWorker(this));
+                new RepairWorker(this),
+                legacy.apply(plan, batch));
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this, identity);

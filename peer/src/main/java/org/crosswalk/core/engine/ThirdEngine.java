@@ -10,10 +10,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.recovery.Wipe;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.tracing.Explainer;
@@ -36,6 +39,7 @@ import org.crosswalk.protocol.Search;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.request.Memo;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
@@ -53,6 +57,7 @@ public final class ThirdEngine implements Engine {
     private final Identity identity;
     private final Store store;
     private final Limits limits;
+    private final BiFunction<Plan, Batch, Legacy> legacy;
     private final SplittableRandom nonces;
     private final Deque<Submission> submissions = new ArrayDeque<>();
     private final Deque<Runnable> inputs = new ArrayDeque<>();
@@ -64,6 +69,12 @@ public final class ThirdEngine implements Engine {
     private long startMs = Long.MIN_VALUE;
 
     public ThirdEngine(Network network, Identity identity, Store store, Limits limits) {
+        this(network, identity, store, limits, (_, _) -> Legacy.NONE);
+    }
+
+    public ThirdEngine(
+            Network network, Identity identity, Store store, Limits limits, BiFunction<Plan, Batch, Legacy> legacy) {
+        this.legacy = legacy;
         this.identity = identity;
         this.store = store;
         this.limits = limits;
@@ -82,7 +93,7 @@ public final class ThirdEngine implements Engine {
             Wipe.allDerived(store);
         }
         needsLife = startsOver;
-        core = new Core(plan, identity, store, limits, nonces.nextLong());
+        core = new Core(plan, identity, store, limits, nonces.nextLong(), legacy);
     }
 
     @Override
@@ -237,8 +248,24 @@ public final class ThirdEngine implements Engine {
 
     /** A connected origin's commits wait for their window. */
     private boolean mayCommit() {
-        return !submissions.isEmpty()
-                && (core.meta.isRecovering || core.delivery.outboxes.ownWeight() <= 2 * limits.unsealedRows());
+        return !submissions.isEmpty() && (core.meta.isRecovering || hasRoomForCommit());
+    }
+
+    public boolean hasRoomForCommit() {
+        return core.delivery.outboxes.ownWeight() <= 2 * limits.unsealedRows();
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    public boolean isRecovering() {
+        return core.meta.isRecovering;
+    }
+
+    /** No wave before this one waits here. */
+    public Tau firstHidden() {
+        return core.gate.firstHidden();
     }
 
     @Override
@@ -251,7 +278,12 @@ public final class ThirdEngine implements Engine {
 
     /** For the serial check, between turns. */
     public void enter(Tau stamp, byte[] logged) {
-        core.commits.enter(stamp, logged);
+        enter(stamp, Change.readLogged(plan, stamp, logged), null);
+    }
+
+    /** Between turns: runs an own transaction that has been acknowledged already. Its stamp is after all that are logged. */
+    public void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
+        core.commits.enter(stamp, changes, memo);
     }
 
     /** For the serial check: each row's image as mappings read it, hidden kinds too. */

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
@@ -39,6 +40,8 @@ public final class Recovery {
     private enum Phase {
         /** The neighbours give its log back. */
         COLLECTING,
+        /** In an upgrade, it stores what its laptops had given. */
+        STANDING_IN,
         REPLAYING,
         /** It stores what its healthy neighbours send again. Half of a timeline would rewrite theirs, so no speaker runs. */
         GATHERING,
@@ -56,6 +59,8 @@ public final class Recovery {
     private final Delivery delivery;
     private final StampClock clock;
     private final Worker worker;
+    private final Legacy legacy;
+    private final Supplier<List<Change>> standIns;
     private final RepeatedRequests requests;
     private final LogReader log;
     private final Supplies supplies;
@@ -71,12 +76,18 @@ public final class Recovery {
     private int speakingTable;
     private @Nullable Key lastSpeaker;
 
-    public Recovery(Layers layers, StampClock clock, Worker worker) {
+    public Recovery(Layers layers, StampClock clock, Worker worker, Legacy legacy) {
         this.layers = layers;
         this.clock = clock;
         this.worker = worker;
         meta = layers.meta();
         delivery = layers.delivery();
+        this.legacy = legacy;
+        standIns = legacy.standIns();
+        if (legacy.isWholeStore()) {
+            delivery.deposits.noteThatAllIsKept();
+            delivery.links.stream().filter(Link::isLaptop).forEach(Link::standInFor);
+        }
         requests = new RepeatedRequests(layers.plan(), layers.batch());
         log = new LogReader(layers.plan(), layers.batch(), meta);
         supplies = new Supplies(layers.plan().self, delivery.links);
@@ -109,7 +120,7 @@ public final class Recovery {
 
     private boolean waitsFor(Link link) {
         return switch (phase) {
-            case COLLECTING, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
+            case COLLECTING, STANDING_IN, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
             case GATHERING -> !supplies.hasAllFrom(link) || !isListed(link);
             case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link);
             case READY -> false;
@@ -117,7 +128,7 @@ public final class Recovery {
     }
 
     private boolean isListed(Link link) {
-        return link.isRetired() || listed.contains(link);
+        return !link.isAwaited() || listed.contains(link);
     }
 
     /** Those of this peer's changes that are to be sent. */
@@ -215,6 +226,7 @@ public final class Recovery {
         Phase before = phase;
         switch (phase) {
             case COLLECTING -> phase = waitingFor().isEmpty() ? beginRepair() : phase;
+            case STANDING_IN -> phase = standInSome();
             case REPLAYING -> phase = replaySome();
             case GATHERING -> phase = delivery.links.stream().allMatch(this::hasGatheredFrom) ? Phase.SPEAKING : phase;
             case SPEAKING -> phase = speakSome();
@@ -223,17 +235,29 @@ public final class Recovery {
             }
             case READY -> {}
         }
-        return phase != before || phase == Phase.REPLAYING || phase == Phase.SPEAKING;
+        return phase != before || phase == Phase.STANDING_IN || phase == Phase.REPLAYING || phase == Phase.SPEAKING;
     }
 
     private Phase beginRepair() {
+        legacy.completeLog();
         layers.batch().forEach(Space.LOG.key(), (key, _) -> {
             meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
         });
         meta.repair = clock.forRepair(delivery.wallMs());
         delivery.outboxes.begin(root());
         delivery.deposits.log().noteRepair(meta.repair);
-        return Phase.REPLAYING;
+        return Phase.STANDING_IN;
+    }
+
+    private Phase standInSome() {
+        List<Change> changes = standIns.get();
+        if (changes.isEmpty()) {
+            return Phase.REPLAYING;
+        }
+        changes.forEach(change ->
+                change.at(change.rel, delivery.link(change.tau.origin()).eventFeed(), change.edit));
+        worker.replay(changes);
+        return Phase.STANDING_IN;
     }
 
     private Debt root() {

@@ -40,7 +40,7 @@ final class Supplies {
     Supplies(int self, List<Link> links) {
         this.links = links;
         fellows.add(self);
-        links.stream().filter(Link::isRetired).forEach(link -> depths.put(link, WHOLE));
+        links.stream().filter(link -> !link.isAwaited()).forEach(link -> depths.put(link, WHOLE));
     }
 
     boolean hasSomeFrom(Link link) {

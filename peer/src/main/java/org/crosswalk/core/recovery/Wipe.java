@@ -19,7 +19,9 @@ public final class Wipe {
             Space.DEPOSIT,
             Space.LOSS,
             Space.REPEAT,
-            Space.DEFINITION);
+            Space.DEFINITION,
+            Space.OLD_PAGE,
+            Space.PICTURE);
 
     private static final int DELETES_AT_ONCE = 10_000;
 

@@ -15,6 +15,8 @@ public enum Space {
     RUN('N'),
     LEFTOVER('F'),
     DEFINITION('D'),
+    OLD_PAGE('Y'),
+    PICTURE('Z'),
     ROW('r'),
     ARCHIVE('z'),
     INDEX('i'),

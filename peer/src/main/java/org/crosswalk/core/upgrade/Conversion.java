@@ -1,68 +1,175 @@
 package org.crosswalk.core.upgrade;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.picture.PictureState.Source;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.request.Memo;
+import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Fills an empty store with the translated log of an old one. An engine that opens it makes the usual repair: it replays that log, and
- * serves once its neighbours have sent their rows.
+ * Fills an empty store from one of formats 4 to 9, with all that cannot be computed again, and a picture of what that one showed. An engine
+ * that opens it makes the usual repair.
  */
 public final class Conversion {
-    private static final int BYTES_PER_BATCH = 1 << 20;
+    private static final int RECORDS_PER_WRITE = 200;
 
+    private final OldStore old;
+    private final Plan plan;
+    private final Peer peer;
     private final Batch batch;
-    private final Translator translator;
-    private Tau previous = Tau.NONE;
-    private int unwrittenBytes;
+    // By their old ids.
+    private final Map<Integer, Table> tables;
+    private final Map<Integer, String> peers;
+    private long records;
 
-    private Conversion(Plan plan, Store target) {
+    private Conversion(Store source, Plan plan, Store target) {
+        this.plan = plan;
+        old = new OldStore(source);
+        peer = plan.network.peer(plan.peers.get(plan.self));
         batch = new Batch(target);
-        translator = new Translator(plan);
+        tables = Maps.uniqueIndex(peer.tables().values(), table -> OldIds.ofTable(peer.name(), table.name()));
+        peers = Maps.uniqueIndex(plan.peers, OldIds::ofPeer);
+    }
+
+    public static void convert(Store old, Plan plan, Store target) {
+        convert(old, plan, null, target);
     }
 
     /**
      * The target is of no use until this has returned.
      *
-     * @throws IllegalArgumentException if the old store cannot be translated whole
+     * @param lastSeen the latest state of its store that the peer has noted elsewhere
+     * @throws IllegalArgumentException if the old store cannot be read whole under this definition
      */
-    public static void convert(Store old, Plan plan, Store target) {
-        OldStore source = new OldStore(old);
-        if (source.mayLackPages()) {
-            throw new IllegalArgumentException("the peer has yet to get its log back from its neighbours");
+    public static void convert(Store old, Plan plan, @Nullable Version lastSeen, Store target) {
+        Conversion conversion = new Conversion(old, plan, target);
+        conversion.requireSameTables();
+        try {
+            conversion.run(lastSeen);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
+            throw new IllegalArgumentException(
+                    ("the data of %s has a record that cannot be read (%s). Nothing was changed, so the release that wrote it still opens it;"
+                                    + " or restore a backup")
+                            .formatted(conversion.peer.name(), e.getMessage()),
+                    e);
         }
-        Conversion conversion = new Conversion(plan, target);
-        source.forEachPage(conversion::add);
-        Batch batch = conversion.batch;
-        source.forEachBlockOfIds(block -> batch.put(Space.ID_BLOCK.key().number(block), Batch.NOTHING));
-        Meta meta = new Meta(batch);
-        meta.isRecovering = true;
-        meta.isOffline = source.isOffline();
-        meta.save(batch);
-        batch.commit();
         target.sync();
     }
 
-    private void add(OldPage page) {
-        Translator.Translated translated = translator.next(page);
-        Tau stamp = translated.stamp();
-        Encoder out = new Encoder().tau(previous);
-        out.list(translated.changes(), change -> change.write(out, stamp));
-        if (page.memo() instanceof Memo memo) {
-            out.text(memo.id()).bytes(memo.write(new Encoder().tau(stamp)).toBytes());
-        }
-        byte[] entry = out.toBytes();
-        batch.put(Space.LOG.key().tau(stamp), entry);
-        previous = stamp;
-        unwrittenBytes += entry.length;
-        if (unwrittenBytes >= BYTES_PER_BATCH) {
+    private void run(@Nullable Version lastSeen) {
+        old.forEachPage(page -> written(() -> page.keep(batch)));
+        new OldLog(plan, batch).translateMissing();
+        old.forEachBlockOfIds(
+                block -> written(() -> batch.put(Space.ID_BLOCK.key().number(block), Batch.NOTHING)));
+        old.forEachDeposit(OldIds.ofPeer(peer.name()), deposit -> written(() -> keep(deposit)));
+        boolean isOldCopy = old.isRestored() || (lastSeen != null && !old.hasHad(lastSeen));
+        takePicture(old.isRecovering() ? Source.RECOVERING : isOldCopy ? Source.RESTORED : Source.WHOLE);
+        Meta meta = new Meta(batch);
+        meta.isRecovering = true;
+        meta.isOffline = old.isOffline();
+        meta.save(batch);
+        batch.commit();
+    }
+
+    private void written(Runnable write) {
+        write.run();
+        if (++records % RECORDS_PER_WRITE == 0) {
             batch.commit();
-            unwrittenBytes = 0;
         }
+    }
+
+    /** It stays in the old cipher, which only its origin can open. A peer that the definition no longer has cannot ask for it. */
+    private void keep(OldStore.Deposit deposit) {
+        if (peers.get(deposit.stamp().origin()) instanceof String origin) {
+            int giver = plan.peer(peers.getOrDefault(deposit.giver(), origin));
+            OldDeposits.keepFor(
+                    giver, Tau.stamp(deposit.stamp().clock(), plan.peer(origin)), deposit.encrypted(), batch);
+        }
+    }
+
+    private void takePicture(Source source) {
+        Picture picture = Picture.begin(plan, batch, source);
+        if (source != Source.RECOVERING) {
+            StandIns standIns = new StandIns(plan, picture);
+            int self = OldIds.ofPeer(peer.name());
+            old.forEachRow((id, key, row) -> written(() -> {
+                Table table = table(id);
+                row.pictured(self).ifPresent(shown -> picture.addRow(table, shown));
+                standIns.add(table, key, row);
+            }));
+            old.forEachHold(hold -> written(() -> addHold(hold, picture)));
+        }
+        picture.finish(old.onOneDisk());
+    }
+
+    private void addHold(OldStore.OldHold hold, Picture picture) {
+        if (peers.get(hold.stamp().origin()) instanceof String origin) {
+            Tau stamp = Tau.stamp(hold.stamp().clock(), plan.peer(origin));
+            picture.addHold(
+                    stamp,
+                    new Hold(
+                            plan.name(stamp),
+                            hold.reason(),
+                            hold.message(),
+                            table(hold.table()),
+                            hold.key(),
+                            stamp.sortable()));
+        }
+    }
+
+    private Table table(int id) {
+        Table table = tables.get(id);
+        checkArgument(table != null, "it names a table that the definition lacks");
+        return table;
+    }
+
+    private void requireSameTables() {
+        for (OldStore.Shape shape : old.shapes()) {
+            if (misfit(shape, peer.tables().get(shape.table())) instanceof String problem) {
+                throw new IllegalArgumentException(
+                        "%1$s cannot start on its data with this definition: in table %1$s.%2$s, %3$s. Nothing was changed. Undo that, or add a new table instead"
+                                .formatted(peer.name(), shape.table(), problem));
+            }
+        }
+    }
+
+    /** Why a log that was written for this shape would be misread, or null. */
+    private static @Nullable String misfit(OldStore.Shape shape, @Nullable Table table) {
+        if (table == null) {
+            return "rows may have been entered, so it cannot be removed or renamed";
+        }
+        List<String> columns = Lists.transform(table.columns(), column -> column.name() + " " + column.type());
+        for (int i = 0; i < shape.columns().size(); i++) {
+            if (i == columns.size() || !columns.get(i).equals(shape.columns().get(i))) {
+                return "column " + (i + 1) + " is no longer " + shape.columns().get(i)
+                        + ", and a column cannot be removed, renamed, moved or given another type";
+            }
+        }
+        for (Table.Column added :
+                Iterables.skip(table.columns(), shape.columns().size())) {
+            if (added.notNull() && added.defaultValue() instanceof Value.Null) {
+                return "the new column " + added.name()
+                        + " is NOT NULL, so the rows that are there need a DEFAULT for it";
+            }
+        }
+        return shape.key().equals(table.key().toString()) ? null : "the primary key has changed";
     }
 }

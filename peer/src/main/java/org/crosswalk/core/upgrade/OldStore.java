@@ -1,17 +1,40 @@
 package org.crosswalk.core.upgrade;
 
+import java.util.List;
 import java.util.function.Consumer;
+import org.crosswalk.core.deposits.OldDeposits;
+import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Store;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
 
-/** What is read of a store of formats 4 to 9. */
+/** What is read of a store of formats 4 to 9. Peers and tables go by the hashes of their names. */
 final class OldStore {
+    interface RowVisitor {
+        void visit(int table, List<Value> key, StoredRow row);
+    }
+
+    record OldHold(OldStamp stamp, String reason, String message, int table, List<Value> key) {}
+
+    /** @param giver the neighbour that it came from */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Deposit(OldStamp stamp, int giver, byte[] encrypted) {}
+
+    /** {@code key} has the positions of its columns, and {@code columns} the name and type of each. */
+    record Shape(String table, String key, List<String> columns) {}
+
     private static final char LOG = 'l';
     private static final char ID_BLOCK = 'B';
     private static final char DEFINITION = 'D';
     private static final char SET_ASIDE = 'Y';
+    private static final char ROW = 'r';
+    private static final char HOLD = 'h';
+    private static final char DEPOSIT = 'n';
+    private static final char ROUTE = 'U';
+    private static final int ROW_OF_A_TABLE = 0;
 
     /** How far a later release had got with converting format 4. */
     private static final String STAGE = "kept upgrade";
@@ -20,22 +43,25 @@ final class OldStore {
     private static final int DONE = 3;
 
     private final Batch batch;
+    private final boolean isFormatFour;
+    /** Such a conversion has set the whole log aside, and has no rows yet. */
+    private final boolean wasBeingConverted;
 
     OldStore(Store store) {
         batch = new Batch(store);
+        long stage = batch.counter(STAGE);
+        isFormatFour = stage == UNTOUCHED && batch.get(space(DEFINITION)) != null;
+        wasBeingConverted = stage != UNTOUCHED && stage != DONE;
     }
 
-    /** In the order of their stamps. A conversion of format 4 that was cut short has set the whole log aside. */
-    void forEachPage(Consumer<OldPage> visitor) {
-        long stage = batch.counter(STAGE);
-        if (stage == UNTOUCHED && batch.get(space(DEFINITION)) != null) {
-            batch.forEach(space(LOG), (_, page) -> visitor.accept(FormatFour.read(page)));
-        } else {
-            Encoder log = stage == UNTOUCHED || stage == DONE
-                    ? space(LOG)
-                    : space(SET_ASIDE).octet(LOG);
-            batch.forEach(log, (_, page) -> visitor.accept(FormatSix.read(page)));
+    /** The page of first defaults comes before all transactions. */
+    void forEachPage(Consumer<OldDeposits.Page> visitor) {
+        if (batch.get(space(DEFINITION).text("given defaults")) instanceof byte[] page) {
+            visitor.accept(new OldDeposits.Page(false, page));
         }
+        batch.forEach(
+                wasBeingConverted ? space(SET_ASIDE).octet(LOG) : space(LOG),
+                (_, page) -> visitor.accept(new OldDeposits.Page(isFormatFour, page)));
     }
 
     void forEachBlockOfIds(Consumer<Long> visitor) {
@@ -43,15 +69,79 @@ final class OldStore {
                 space(ID_BLOCK), (key, _) -> visitor.accept(Decoder.ofKey(key).number()));
     }
 
+    void forEachRow(RowVisitor visitor) {
+        batch.forEach(space(ROW).octet(ROW_OF_A_TABLE), (key, record) -> {
+            Decoder in = new Decoder(key, 2);
+            visitor.visit(
+                    in.fixed32(),
+                    in.values(),
+                    isFormatFour ? RowOfFormatFour.read(record) : RowOfFormatSix.read(record));
+        });
+    }
+
+    void forEachHold(Consumer<OldHold> visitor) {
+        batch.forEach(space(HOLD), (key, record) -> {
+            // Two flags say which of its parts are held.
+            Decoder in = new Decoder(record, 2);
+            String reason = in.text();
+            String message = in.text();
+            in.octet();
+            visitor.accept(new OldHold(OldStamp.read(Decoder.ofKey(key)), reason, message, in.fixed32(), in.values()));
+        });
+    }
+
+    /** One without a route has come from its origin. */
+    void forEachDeposit(int self, Consumer<Deposit> visitor) {
+        batch.forEach(space(DEPOSIT), (key, encrypted) -> {
+            Decoder in = Decoder.ofKey(key);
+            int origin = in.fixed32();
+            long clock = in.fixed64();
+            int giver = origin;
+            if (batch.get(space(ROUTE).fixed32(origin).fixed64(clock).fixed32(self)) instanceof byte[] noted) {
+                Decoder route = new Decoder(noted);
+                giver = route.list(route::fixed32).stream().reduce(origin, (_, next) -> next);
+            }
+            visitor.accept(new Deposit(new OldStamp(clock, origin), giver, encrypted));
+        });
+    }
+
+    /** The tables that its log was written for. */
+    List<Shape> shapes() {
+        if (!(batch.get(space(DEFINITION)) instanceof byte[] record)) {
+            return List.of();
+        }
+        Decoder in = new Decoder(record, 1 + Long.BYTES);
+        in.list(in::text);
+        return in.list(() -> new Shape(in.text(), in.text(), in.list(in::text)));
+    }
+
     boolean isOffline() {
         return batch.counter("kept offline") != 0;
     }
 
-    /** Such a store may lack the end of its log, which then lies with its neighbours. */
-    boolean mayLackPages() {
-        return batch.counter("restored") != 0
+    long onOneDisk() {
+        return Math.max(0, batch.counter("kept logged") - batch.counter("kept safe count"));
+    }
+
+    boolean isRestored() {
+        return batch.counter("restored") != 0;
+    }
+
+    /** Its rows are then incomplete. A store that has never taken a turn counts too. */
+    boolean isRecovering() {
+        return wasBeingConverted
                 || batch.counter("recovery stage") != 0
-                || batch.counter("kept resetting") != 0;
+                || batch.counter("kept resetting") != 0
+                || batch.get(space(DEFINITION)) == null;
+    }
+
+    /** Whether it has been in a state that its peer has noted. A recovery made up for all of earlier lives, but not for a later release's. */
+    boolean hasHad(Version seen) {
+        long life = batch.counter("kept life");
+        boolean isOfLaterRelease = seen.life() / Tau.FIRST_NEW_CLOCK == 1;
+        return seen.life() == life
+                ? seen.turn() <= batch.counter("kept turns of " + seen.run())
+                : seen.life() < life && !isOfLaterRelease;
     }
 
     private static Encoder space(char code) {

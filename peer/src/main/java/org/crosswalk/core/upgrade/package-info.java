@@ -1,6 +1,7 @@
 /**
- * Reads the stores of formats 4 to 9, and translates what cannot be computed again: the log, with its requests and its blocks of ids.
- * Nothing here writes those formats. journal/third-upgrade.md says what is still missing before a peer can do so when it starts.
+ * Reads the stores of formats 4 to 9. It keeps what cannot be computed again: the own log with its requests and blocks of ids, and other
+ * peers' deposits. The usual repair computes the rest, behind a {@link org.crosswalk.core.picture.Picture} of the old rows. Nothing here
+ * writes those formats.
  *
  * <p>Invariants: the old store is only read; a translated transaction keeps its clock, and so its id; and translated transactions keep
  * their old order, before all new ones.

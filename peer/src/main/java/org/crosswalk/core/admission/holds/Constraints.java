@@ -58,7 +58,7 @@ public final class Constraints {
     public record Rules(
             Columns key, List<Columns> uniques, List<Reference> parents, List<Reference> children, List<Columns> all) {}
 
-    record Flaw(String reason, String message, int[] columns) {}
+    public record Flaw(String reason, String message, int[] columns) {}
 
     private static final int PAGE = 32;
 
@@ -143,7 +143,7 @@ public final class Constraints {
     }
 
     /** What is wrong with a row by itself, or null. */
-    static @Nullable Flaw flaw(Table table, Value[] row) {
+    public static @Nullable Flaw flaw(Table table, Value[] row) {
         for (int c = 0; c < row.length; c++) {
             Table.Column column = table.columns().get(c);
             try {

@@ -1,0 +1,41 @@
+package org.crosswalk.core.picture;
+
+import java.util.List;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.request.Memo;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Writes entries of the core's log, and the first answers of their requests, without the core. */
+public final class LogWriter {
+    private LogWriter() {}
+
+    public static boolean has(Batch batch, Tau stamp) {
+        return batch.get(Space.LOG.key().tau(stamp)) != null;
+    }
+
+    /** For a log that a repair has yet to read. */
+    public static void putIfAbsent(Batch batch, Tau stamp, List<Change> changes, @Nullable Memo memo) {
+        if (has(batch, stamp)) {
+            return;
+        }
+        Encoder entry = new Encoder().tau(Tau.NONE);
+        entry.list(changes, change -> change.write(entry, stamp));
+        if (memo != null) {
+            entry.text(memo.id()).bytes(putAnswer(batch, stamp, memo));
+        }
+        batch.put(Space.LOG.key().tau(stamp), entry);
+    }
+
+    /** Returns the record. An earlier answer to the same id stays. */
+    static byte[] putAnswer(Batch batch, Tau stamp, Memo memo) {
+        byte[] answer = memo.write(new Encoder().tau(stamp)).toBytes();
+        if (batch.get(Space.REQUEST.key().text(memo.id())) == null) {
+            batch.put(Space.REQUEST.key().text(memo.id()), answer);
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,144 @@
+package org.crosswalk.core.picture;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Numbers;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.network.Peer;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Tau;
+
+/** A stored picture, as the conversion makes it and as the repair reads it. */
+public final class Picture {
+    private static final int STAND_INS_AT_ONCE = 500;
+
+    private final Plan plan;
+    private final Batch batch;
+    private final PictureState state;
+    private long standIns;
+
+    private Picture(Plan plan, Batch batch, PictureState state) {
+        this.plan = plan;
+        this.batch = batch;
+        this.state = state;
+    }
+
+    /** An empty one. It is stored by {@link #finish}. */
+    public static Picture begin(Plan plan, Batch batch, PictureState.Source source) {
+        Picture picture = new Picture(plan, batch, new PictureState(source));
+        peerOf(plan).tables().values().forEach(new PictureRows(batch, picture.state)::index);
+        return picture;
+    }
+
+    public static Optional<Picture> in(Plan plan, Batch batch) {
+        return Optional.ofNullable(PictureState.read(batch)).map(state -> new Picture(plan, batch, state));
+    }
+
+    public static boolean isIn(Store store) {
+        return PictureState.read(new Batch(store)) != null;
+    }
+
+    /** Whether the core can take its place: the changed rows are listed, and the log has all that was typed on it. */
+    public static boolean hasServed(Store store) {
+        Batch batch = new Batch(store);
+        return PictureState.read(batch) instanceof PictureState state
+                && state.stage == PictureState.Stage.DONE
+                && new Meta(batch).lastLogged.clock() >= state.clock;
+    }
+
+    public static void drop(Store store) {
+        Chunks.clear(new Batch(store), Space.OLD_PAGE.key());
+        Chunks.clear(new Batch(store), Space.PICTURE.key());
+    }
+
+    static Peer peerOf(Plan plan) {
+        return plan.network.peer(plan.peers.get(plan.self));
+    }
+
+    /** Those whose only neighbour this peer is, unless it is a laptop itself. */
+    public static List<String> laptopsOf(Plan plan) {
+        Numbers numbers = plan.atlas.numbers;
+        String self = plan.peers.get(plan.self);
+        return numbers.linksOf(self).keySet().stream()
+                .filter(name -> numbers.isLaptop(name) && !numbers.isLaptop(self))
+                .toList();
+    }
+
+    public void addRow(Table table, PictureRow row) {
+        new PictureRows(batch, state)
+                .add(table, new PictureRow(requireNonNull(table.widen(row.values())), row.isOwn(), row.clock()));
+    }
+
+    public void addHold(Tau stamp, Hold hold) {
+        new PictureHolds(peerOf(plan), batch).add(stamp, hold);
+        state.holds++;
+    }
+
+    /** An edit that does here what a laptop's transaction of this clock had done. */
+    public void addStandIn(String laptop, long clock, RowEdit edit) {
+        batch.put(
+                PictureSpace.STAND_IN.key().text(laptop).fixed64(clock).fixed64(standIns++), edit.write(new Encoder()));
+    }
+
+    /** Stores it, with the number of the earlier release's transactions that no other peer has. */
+    public void finish(long onOneDisk) {
+        state.onOneDisk = onOneDisk;
+        state.save(batch);
+    }
+
+    /** Whether the store has all that this peer has logged and kept, and no laptop has met it since. */
+    public boolean standsInForLaptops() {
+        return state.standsInForLaptops();
+    }
+
+    /** Logs what was typed on it, for a repair that has yet to read the log. It commits the batch. */
+    public void logTyped() {
+        for (long clock = 0;
+                TypedTransaction.after(clock, batch) instanceof TypedTransaction typed;
+                clock = typed.clock()) {
+            LogWriter.putIfAbsent(batch, typed.stamp(plan), typed.changes(plan), typed.memo());
+            batch.commit();
+        }
+    }
+
+    /** Page by page, each change with the stamp of a laptop whose rows still count. An empty page is the last. */
+    public Supplier<List<Change>> standIns() {
+        return new Supplier<>() {
+            private Encoder next = PictureSpace.STAND_IN.key();
+            private Tau stamp = Tau.NONE;
+            private int place;
+
+            @Override
+            public List<Change> get() {
+                List<Change> page = new ArrayList<>();
+                batch.scan(PictureSpace.STAND_IN.key(), next, (key, record) -> {
+                    Decoder in = new Decoder(key, PictureSpace.STAND_IN.key().size());
+                    int laptop = plan.peer(in.text());
+                    Tau of = Tau.stamp(in.fixed64(), laptop);
+                    place = of.equals(stamp) ? place + 1 : 0;
+                    stamp = of;
+                    next = new Encoder().raw(key).octet(0);
+                    if (laptop >= 0 && plan.atlas.numbers.fate(laptop) != Fate.DROPPED) {
+                        page.add(RowEdit.read(new Decoder(record)).asChange(plan, stamp, place));
+                    }
+                    return page.size() < STAND_INS_AT_ONCE;
+                });
+                return page;
+            }
+        };
+    }
+}

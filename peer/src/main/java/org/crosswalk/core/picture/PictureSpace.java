@@ -1,0 +1,42 @@
+package org.crosswalk.core.picture;
+
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Encoder;
+
+/** The second byte of the picture's keys. */
+enum PictureSpace {
+    /** The {@link PictureState}. It sorts last, so a picture that is dropped in part is still known as one. */
+    STATE('z'),
+    /** table, key: a {@link PictureRow}. */
+    ROW('r'),
+    /** table: the columns by which its rows are indexed. */
+    INDEXED('d'),
+    /** table, columns, their values, key. */
+    INDEX('i'),
+    /** placeholder, table, key. */
+    MENTION('m'),
+    /** placeholder: the value that an edit has put in its place. */
+    REPLACED('p'),
+    /** cursor: a hold of the earlier release. */
+    HOLD('h'),
+    /** clock: the edits of an own transaction. */
+    TYPED('t'),
+    /** laptop, clock, number: an edit that stands in for what that laptop had given. */
+    STAND_IN('l'),
+    /** number: a step of the picture. */
+    STEP('s'),
+    /** There if any row differs. It sorts first, so a list that is dropped in part is never taken for the whole. */
+    ANY_CHANGED('a'),
+    /** table, key: the row in the picture and in the core, which differ. */
+    CHANGED('c');
+
+    private final char code;
+
+    PictureSpace(char code) {
+        this.code = code;
+    }
+
+    Encoder key() {
+        return Space.PICTURE.key().octet(code);
+    }
+}

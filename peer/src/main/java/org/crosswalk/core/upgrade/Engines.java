@@ -1,0 +1,61 @@
+package org.crosswalk.core.upgrade;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.picture.PictureEngine;
+import org.crosswalk.core.recovery.Legacy;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.network.Network;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Chunks;
+import org.crosswalk.store.Store;
+
+/** Opens a peer's engine with all that it needs for what earlier releases have left, here and at its neighbours. */
+public final class Engines {
+    private Engines() {}
+
+    /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
+    public static Engine open(Network network, Identity identity, Store store, Limits limits) {
+        Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, Remains::new);
+        return Picture.isIn(store) ? new PictureEngine(network, identity, store, core) : core.get();
+    }
+
+    private static final class Remains implements Legacy {
+        private final Plan plan;
+        private final Batch batch;
+        private final Optional<Picture> picture;
+
+        Remains(Plan plan, Batch batch) {
+            this.plan = plan;
+            this.batch = batch;
+            picture = Picture.in(plan, batch);
+        }
+
+        @Override
+        public boolean isWholeStore() {
+            return picture.filter(Picture::standsInForLaptops).isPresent();
+        }
+
+        /** A repair that is cut short gets all old deposits back again, but the conversion's pages would be gone. */
+        @Override
+        public void completeLog() {
+            new OldLog(plan, batch).translateMissing();
+            picture.ifPresentOrElse(Picture::logTyped, () -> Chunks.clear(batch, Space.OLD_PAGE.key()));
+        }
+
+        @Override
+        public Supplier<List<Change>> standIns() {
+            return picture.filter(Picture::standsInForLaptops)
+                    .map(Picture::standIns)
+                    .orElse(List::of);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package org.crosswalk.core.upgrade;
+
+import java.util.List;
+import java.util.Optional;
+import org.crosswalk.core.picture.PictureRow;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an old store has of one row, as far as an upgrade needs it.
+ *
+ * @param shown null if readers did not see it
+ */
+record StoredRow(@Nullable List<Value> shown, List<Fact> facts) {
+    enum Kind {
+        /** It was entered in a row of its author's. */
+        VALUE,
+        /** It was entered in a row from elsewhere. */
+        CORRECTION,
+        /** A delete or a NULL on its way to the row's origin. */
+        ERASURE,
+        /** A default, or something else that nobody has entered. */
+        OTHER
+    }
+
+    /**
+     * One way in which something came to be said of a cell, or with {@link OldEntry#EXISTS} of the row.
+     *
+     * @param source the transaction that entered it
+     * @param clock of the last transaction that it needed
+     * @param isLocal whether it has come through no mapping
+     */
+    record Fact(int column, Value value, Kind kind, OldStamp source, long clock, boolean isLocal, boolean isLiving) {
+        Fact ended() {
+            return new Fact(column, value, kind, source, clock, isLocal, false);
+        }
+
+        boolean isInsert() {
+            return column == OldEntry.EXISTS && kind == Kind.VALUE && isLiving;
+        }
+    }
+
+    /** @param self the old id of the peer that has it */
+    Optional<PictureRow> pictured(int self) {
+        return Optional.ofNullable(shown)
+                .map(values -> new PictureRow(
+                        values,
+                        facts.stream()
+                                .anyMatch(fact -> fact.isInsert() && fact.isLocal && fact.source.origin() == self),
+                        facts.stream().mapToLong(Fact::clock).max().orElse(0)));
+    }
+}
