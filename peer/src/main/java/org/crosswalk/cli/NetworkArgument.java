@@ -33,7 +33,7 @@ final class NetworkArgument {
     String originOf(String transaction) {
         return TransactionId.parse(transaction)
                 .map(TransactionId::origin)
-                .filter(read().peers()::containsKey)
+                .filter(origin -> read().peers().containsKey(origin))
                 .orElseThrow(
                         () -> new IllegalArgumentException(
                                 "'" + transaction

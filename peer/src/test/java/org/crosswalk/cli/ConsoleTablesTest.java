@@ -121,7 +121,7 @@ class ConsoleTablesTest extends AtTheOffice {
         registry.ok("offline", "relay");
         registry.commit("home", "INSERT INTO notice VALUES (1, 'Closed')");
         browser.click("Holds");
-        browser.awaitText("td", "from home to relay");
+        browser.awaitText("td", "relay to hear from home");
         browser.clickOn("td a");
         browser.awaitText("h1", "notice");
         browser.awaitText(".note", "No rows");

@@ -171,10 +171,12 @@ class DeploymentTest {
         network.mapping(
                 "north_students_south", "north.student(id: s, name: n), s > 1 -> south.student(id: s, name: n)");
         assertThat(run(0, "apply", office.net(), "--preview")).contains("Changes mappings: north_students_south");
+        run(0, "apply", office.net(), "--drop-rows");
         for (Site machine : List.of(south, north)) {
             assertThat(south.students("south")).isEqualTo(2);
-            String file = "mappings/north_students_south.map";
-            Files.copy(office.net().resolve(file), machine.net().resolve(file), REPLACE_EXISTING);
+            for (String file : List.of("mappings/north_students_south.map", "peers/.applied")) {
+                Files.copy(office.net().resolve(file), machine.net().resolve(file), REPLACE_EXISTING);
+            }
             run(0, "apply", machine.net(), "--drop-rows");
             office.settle();
             assertThat(run(0, "status", office.net()).contains("older definition at north"))

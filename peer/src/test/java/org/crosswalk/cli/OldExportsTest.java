@@ -11,7 +11,6 @@ import java.util.List;
 import org.crosswalk.client.PeerClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export with a placeholder in a foreign key of several columns, imported after the id has been filled in. */
 @Timeout(120)
@@ -33,7 +32,6 @@ class OldExportsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("the peer takes the columns of a reference that an upsert leaves out from their defaults")
     void aClientThatSendsAPartOfTheReferenceIsFollowedToo() throws IOException {
         registry.commit("north", "INSERT INTO thesis VALUES (1, 'A')");
         PeerClient west = PeerClient.of(registry.folder, registry.network.peer("west"));

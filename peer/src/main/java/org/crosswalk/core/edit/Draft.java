@@ -33,6 +33,12 @@ final class Draft {
     boolean isDeletedByAction;
     boolean isFilled;
 
+    /** An edit has named it. */
+    boolean isNamed;
+
+    /** The action of a foreign key has changed it. */
+    boolean isActedOn;
+
     Draft(Rel rel, Value[] values) {
         this.rel = rel;
         this.values = values;

@@ -68,10 +68,12 @@ public final class Editor implements VisibleRows {
         }
     }
 
-    public List<Change> changes(Tau stamp) {
+    /** After the last edit. */
+    public List<Change> changes(Tau stamp, List<Edit.Expect> expects) {
         if (undo != null) {
             return new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
         }
+        sheet.requireExpected(expects);
         sheet.finish();
         events = new OwnEvents(plan, rows, visibility, constraints, stamp);
         sheet.drafts().forEach(events::log);

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
@@ -21,6 +23,7 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.request.Expectations;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ public final class Sheet {
 
     private final Map<Value, Value> fills = new HashMap<>();
     private final List<Runnable> restrictions = new ArrayList<>();
+    private boolean actsOnlyOnExpected;
 
     Sheet(Plan plan, Constraints constraints, Tables shown, Tables all) {
         this.plan = plan;
@@ -50,7 +54,10 @@ public final class Sheet {
             case Edit.Insert insert -> insert(rel, insert.cells());
             case Edit.Upsert upsert -> upsert(rel, upsert.cells());
             case Edit.Update update -> update(existing(rel, update.key(), find(rel, update.key())), update.cells());
-            case Edit.Delete delete -> delete(rel, delete.key());
+            case Edit.Delete delete -> {
+                actsOnlyOnExpected |= delete.isOnlyExpected();
+                delete(rel, delete.key());
+            }
         }
     }
 
@@ -60,6 +67,26 @@ public final class Sheet {
                 rel, key, find(rel, key) instanceof Draft found ? found : drafts.deletedByAction(key(rel), key));
         draft.isDeletedByAction = false;
         change(draft, null);
+    }
+
+    /** If a delete has asked for that, no action may have reached a row that its author did not know of. */
+    void requireExpected(List<Edit.Expect> expects) {
+        if (!actsOnlyOnExpected) {
+            return;
+        }
+        Set<List<Object>> expected = expects.stream()
+                .map(expect -> List.<Object>of(expect.table().name(), expect.key()))
+                .collect(Collectors.toSet());
+        for (Draft draft : drafts.all()) {
+            if (draft.isActedOn && !draft.isNamed && draft.base != null) {
+                Table table = draft.rel.table;
+                List<Value> key = draft.base.at(draft.rel.key);
+                Editor.require(
+                        expected.contains(List.of(table.name(), key)),
+                        Expectations.STALE,
+                        () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
+            }
+        }
     }
 
     List<Draft> drafts() {
@@ -93,7 +120,8 @@ public final class Sheet {
     private static Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
         Editor.require(
                 draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
-        return requireNonNull(draft);
+        requireNonNull(draft).isNamed = true;
+        return draft;
     }
 
     @Nullable
@@ -136,6 +164,7 @@ public final class Sheet {
         }
         if (find(rel, key) instanceof Draft draft) {
             Image unhidden = all.row(rel, key);
+            draft.isNamed = true;
             update(
                     draft,
                     Maps.filterEntries(cells, cell -> !isRepeated(draft, unhidden, cell.getKey(), cell.getValue())));
@@ -255,6 +284,7 @@ public final class Sheet {
                     "foreign_key",
                     () -> child.rel.table.describe(declared.columns(), old) + " still refers to " + declared.parent()));
         } else if (action != Table.Action.NO_ACTION) {
+            child.isActedOn = true;
             parent.released.addAll(spelled);
             if (child.base != null) {
                 child.base

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
@@ -25,6 +26,7 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.TransactionId;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
@@ -43,29 +45,38 @@ public final class Undoing {
         this.constraints = constraints;
         this.shown = shown;
         this.undo = undo;
-        String[] parts = undo.transaction().split(":", -1);
-        require(
-                parts.length == 2 && parts[0].equals(plan.peers.get(plan.self)) && parts[1].matches("[0-9]{1,18}"),
-                "it is no transaction of this peer");
-        target = Tau.stamp(Long.parseLong(parts[1]), plan.self);
+        String self = plan.peers.get(plan.self);
+        TransactionId id = TransactionId.parse(undo.transaction()).orElse(new TransactionId(self, 0));
+        require(id.origin().equals(self), () -> "only " + id.origin() + " can undo " + id);
+        target = Tau.stamp(id.clock(), plan.self);
     }
 
-    private void require(boolean holds, String why) {
-        Editor.require(holds, "cannot_undo", () -> undo.transaction() + " cannot be undone: " + why);
+    private static void require(boolean holds, Supplier<String> why) {
+        Editor.require(holds, "cannot_undo", why);
+    }
+
+    private String describe(Change change) {
+        return change.rel.isBindings
+                ? "the same id"
+                : change.rel.table.describe(change.rel.table.key(), resolved(change.row));
     }
 
     public List<Change> changes(Tau stamp) {
         byte[] entry = rows.batch.get(Space.LOG.key().tau(target));
-        require(entry != null, "it is no transaction of this peer");
+        require(entry != null, () -> plan.peers.get(plan.self) + " has committed no transaction " + undo.transaction());
         List<Change> logged = Change.readLogged(plan, target, requireNonNull(entry)).stream()
                 .flatMap(change -> change.asApplied(plan, rows))
                 .toList();
-        require(logged.stream().noneMatch(change -> change.kind == State.UNDO), "it is an undo");
+        require(
+                logged.stream().noneMatch(change -> change.kind == State.UNDO),
+                () -> undo.transaction() + " is an undo itself; make the edit again instead");
 
         List<Change> taken = logged.stream()
                 .filter(change -> isChosen(change) && !isUndone(item(change), target))
                 .toList();
-        require(!taken.isEmpty(), "nothing of it is left");
+        require(
+                !taken.isEmpty(),
+                () -> undo.transaction() + " has left nothing to undo" + (undo.table() == null ? "" : " in that row"));
         taken.forEach(this::requireNotAccepted);
         taken.forEach(change -> requireNothingSince(change, taken));
         taken.forEach(this::requireValuesLeft);
@@ -131,15 +142,16 @@ public final class Undoing {
                 ? null
                 : item(change).stateAt(target.previous()).live(change.rel);
         for (Statement statement : life == null ? List.<Statement>of() : life.statements) {
-            boolean isAccepted =
-                    change.kind == State.ERASE && isErasable(statement.claim().support());
-            for (int c = 0; change.kind == State.EDIT && c < change.rel.width; c++) {
-                isAccepted |= change.body.cell(c) instanceof Cell typed
-                        && typed.kind() == Cell.Kind.NULL
-                        && statement.claim().cell(c) instanceof Cell theirs
-                        && isErasable(theirs);
+            if (change.kind == State.ERASE) {
+                requireNotErasable(statement.claim().support());
             }
-            require(!isAccepted, "the origin of a row accepts its deletes");
+            for (int c = 0; change.kind == State.EDIT && c < change.rel.width; c++) {
+                if (change.body.cell(c) instanceof Cell typed
+                        && typed.kind() == Cell.Kind.NULL
+                        && statement.claim().cell(c) instanceof Cell theirs) {
+                    requireNotErasable(theirs);
+                }
+            }
         }
     }
 
@@ -148,16 +160,18 @@ public final class Undoing {
         for (List<Value> spelling : shown.spellings(rel, rel.key, change.row)) {
             Row row = rows.get(rel, spelling);
             rows.reach(row, target);
+            Tau later = row.events.stream()
+                    .filter(event -> event.source == State.OWN
+                            && event.tau.txn().isAfter(target)
+                            && overlaps(event, change)
+                            && !isUndone(row, event.tau.txn())
+                            && row.events.stream()
+                                    .noneMatch(other -> other.tau.equals(event.tau) && other.kind == State.UNDO))
+                    .map(event -> event.tau.txn())
+                    .reduce(Tau.NONE, Tau::max);
             require(
-                    row.events.stream()
-                            .noneMatch(event -> event.source == State.OWN
-                                    && event.tau.txn().isAfter(target)
-                                    && overlaps(event, change)
-                                    && !isUndone(row, event.tau.txn())
-                                    && row.events.stream()
-                                            .noneMatch(
-                                                    other -> other.tau.equals(event.tau) && other.kind == State.UNDO)),
-                    "a later transaction has edited the same cells");
+                    later.isNone(),
+                    () -> plan.name(later) + " has edited " + describe(change) + " since; undo that first");
         }
         if (rel.isBindings
                 || (change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE))) {
@@ -175,7 +189,7 @@ public final class Undoing {
                                             && now.parts().stream()
                                                     .anyMatch(part ->
                                                             part.life().births.has(other.body.birth()))),
-                    "its key is in use again");
+                    () -> plan.name(now.life().since) + " has entered another row as " + describe(change) + " since");
         }
     }
 
@@ -200,18 +214,21 @@ public final class Undoing {
                         cell.age().isAtMost(target)
                                 || !shown.binding.local(cell.value()).equals(change.row.getFirst())
                                 || (change.rel.isBindings && cell.author().origin() != plan.self),
-                        "a later transaction refers to its new id");
+                        () -> plan.name(cell.age()) + " refers to the id that " + undo.transaction() + " has given");
             }
         }
     }
 
-    /** Whether the peer that entered this value accepts that this peer deletes it. */
-    private boolean isErasable(Cell cell) {
-        return cell.kind() != Cell.Kind.NULL
-                && cell.route()
-                        .tables()
-                        .anyMatch(table ->
-                                plan.atlas.acceptsDeletes(table, cell.author().origin(), plan.self));
+    /** The peer that entered this value must not accept that this peer deletes it. */
+    private void requireNotErasable(Cell cell) {
+        int origin = cell.author().origin();
+        require(
+                cell.kind() == Cell.Kind.NULL
+                        || cell.route()
+                                .tables()
+                                .noneMatch(table -> plan.atlas.acceptsDeletes(table, origin, plan.self)),
+                () -> "%s accepts the deletes of %s, so %s deletes at the origin too; enter the values again instead"
+                        .formatted(plan.atlas.numbers.name(origin), plan.peers.get(plan.self), undo.transaction()));
     }
 
     /** Copies of an update may have come back. They go only after the undo, so the constraints would not miss a value in time. */

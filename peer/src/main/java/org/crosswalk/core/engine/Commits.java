@@ -50,7 +50,7 @@ final class Commits {
         List<Change> changes;
         try {
             accepted.forEachChange(editor, editor::run);
-            changes = editor.changes(stamp);
+            changes = editor.changes(stamp, accepted.expects());
         } catch (Editor.Refusal refusal) {
             return refusal.outcome;
         }

@@ -298,7 +298,7 @@ public final class Gate implements Pages.Listener {
                         plan.name(stamp),
                         absence.isOfRow() ? "row_held" : "waiting_for_peer",
                         cause(absence).describe(plan),
-                        plan.tables.getFirst().table,
+                        AwaitedTable.of(plan, pages, stamp),
                         List.of(),
                         stamp.sortable())));
     }
