@@ -2,6 +2,7 @@ package org.crosswalk.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.crosswalk.client.Informants;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
@@ -38,6 +39,10 @@ final class NetworkArgument {
                         () -> new IllegalArgumentException(
                                 "'" + transaction
                                         + "' is not the id of a transaction of this network, which is a peer's name, a colon and a number"));
+    }
+
+    Informants informants() {
+        return Informants.of(folder, read());
     }
 
     PeerClient client(String name) throws IOException {

@@ -2,7 +2,6 @@ package org.crosswalk.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,9 +34,9 @@ public record Trail(String transaction, List<Hop> hops) {
     private static final int MOST_HOPS = 128;
 
     /** Follows every value of an explained row that came through a mapping. */
-    public static List<Trail> behind(JsonNode explanation, Path folder, Network network) {
+    public static List<Trail> behind(JsonNode explanation, Informants peers, Network network) {
         List<Trail> trails = new ArrayList<>();
-        ways(sources(explanation)).forEach((way, witness) -> trails.add(follow(folder, network, way, witness)));
+        ways(sources(explanation)).forEach((way, witness) -> trails.add(follow(peers, network, way, witness)));
         return trails;
     }
 
@@ -57,11 +56,11 @@ public record Trail(String transaction, List<Hop> hops) {
         return ways;
     }
 
-    private static Trail follow(Path folder, Network network, Way way, Set<String> first) {
+    private static Trail follow(Informants peers, Network network, Way way, Set<String> first) {
         List<Hop> hops = new ArrayList<>();
         Set<String> witnesses = first;
         for (List<String> route = way.route(); !route.isEmpty() && hops.size() < MOST_HOPS; ) {
-            hops.add(ask(folder, network, route.getLast(), way.transaction(), String.join(".", witnesses)));
+            hops.add(ask(peers, network, route.getLast(), way.transaction(), String.join(".", witnesses)));
             List<JsonNode> used = hops.getLast().rows().stream()
                     .flatMap(Trail::sources)
                     .filter(source -> source.has("used")
@@ -86,17 +85,17 @@ public record Trail(String transaction, List<Hop> hops) {
                         .flatMap(cell -> cell.path("sources").valueStream()));
     }
 
-    private static Hop ask(Path folder, Network network, String name, String transaction, String witness) {
+    private static Hop ask(Informants peers, Network network, String name, String transaction, String witness) {
         String peer = network.mappings().stream()
                 .filter(mapping -> mapping.name().equals(name))
                 .map(Mapping::source)
                 .findFirst()
                 .orElse(null);
         if (peer == null) {
-            return new Hop(name, "?", List.of(), folder + " has no such mapping");
+            return new Hop(name, "?", List.of(), "the network has no such mapping any more");
         }
         try {
-            JsonNode premises = PeerClient.reach(folder, network.peer(peer)).premises(transaction, name, witness);
+            JsonNode premises = peers.premises(peer, transaction, name, witness);
             JsonNode rows = premises.path("rows");
             String problem = rows.isEmpty() ? peer + " cannot name the rows, as when it still waits for a part" : null;
             return new Hop(

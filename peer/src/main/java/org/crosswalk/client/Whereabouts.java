@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,7 +17,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +61,10 @@ public final class Whereabouts {
     private Whereabouts() {}
 
     /** Throws if its origin says that there is no such transaction. */
-    public static SortedMap<String, Place> of(Path folder, Network network, String origin, String transaction)
+    public static SortedMap<String, Place> of(Informants peers, Network network, String origin, String transaction)
             throws IOException, InterruptedException {
-        SortedMap<String, Reply> replies = Sweep.each(
-                network.peers().keySet(), peer -> ask(folder, network.peer(peer), transaction, Set.of(transaction)));
+        SortedMap<String, Reply> replies =
+                Sweep.each(network.peers().keySet(), peer -> ask(peers, peer, transaction, Set.of(transaction)));
         if (requireNonNull(replies.get(origin)).failure() instanceof ApiException refusal && refusal.status() == 404) {
             throw refusal;
         }
@@ -79,22 +77,17 @@ public final class Whereabouts {
         }
         carriers.values().removeIf(Set.of(transaction)::equals);
         replies.putAll(Sweep.each(
-                carriers.keySet(),
-                peer -> ask(folder, network.peer(peer), transaction, requireNonNull(carriers.get(peer)))));
+                carriers.keySet(), peer -> ask(peers, peer, transaction, requireNonNull(carriers.get(peer)))));
         return of(network, origin, replies);
     }
 
     /** An exam that a later enrolment lets through comes with that. Only its sender knows so, and the receiver must be told. */
-    private static Reply ask(Path folder, Peer peer, String transaction, Set<String> carriers) {
+    private static Reply ask(Informants peers, String peer, String transaction, Set<String> carriers) {
         try {
-            PeerClient client = PeerClient.reach(folder, peer);
+
             List<Reply> replies = new ArrayList<>();
             for (List<String> some : Iterables.partition(carriers, CARRIERS_AT_ONCE)) {
-                replies.add(new Reply(
-                        some.equals(List.of(transaction))
-                                ? client.receipt(transaction)
-                                : client.receipt(transaction, some),
-                        null));
+                replies.add(new Reply(peers.receipt(peer, transaction, some), null));
             }
             return Collections.min(
                     replies,

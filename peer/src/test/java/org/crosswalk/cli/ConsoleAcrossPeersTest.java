@@ -62,11 +62,13 @@ class ConsoleAcrossPeersTest extends WithConsortium {
             browser.awaitMatch(".waiting .summary", "1 row entered twice with different values, see Conflicts$");
             browser.screenshot("lost");
 
+            registry.commit("south", "UPDATE exam SET mark = 70");
+
             browser.signIn(registry, "west");
             browser.click("result");
             browser.awaitText("td", "LAW1");
             browser.click("Why?");
-            browser.awaitMatch("li.bare .entry", "Entered at laptop.*none of its values");
+            browser.awaitMatch("li.bare .entry", "Entered at north.*none of its values");
         }
     }
 

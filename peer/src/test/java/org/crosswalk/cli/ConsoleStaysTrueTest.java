@@ -78,8 +78,8 @@ class ConsoleStaysTrueTest extends WithConsortium {
     void anOrphanStaysListedWhenAnotherRowTakesItsKey() throws IOException {
         registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW7', 7)");
         registry.ok("offline", "laptop");
+        registry.commit("north", "DELETE FROM exam");
         registry.ok("sql", "laptop", "UPDATE grade SET grade = 3");
-        registry.commit("north", "UPDATE exam SET course = 'LAW8'");
         registry.commit("north", "INSERT INTO exam VALUES (1, 'LAW7', 5)");
         registry.ok("online", "laptop");
         registry.ok("wait");

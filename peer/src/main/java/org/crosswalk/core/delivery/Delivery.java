@@ -318,7 +318,7 @@ public final class Delivery {
             long backlog =
                     link.isGreeted ? link.lastSeq - link.window.sent() + link.window.untakenCount() : link.entryCount;
             if (!link.isClosed) {
-                all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size()));
+                all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size() + link.heardUnsent));
             }
         }
         return all;

@@ -53,6 +53,7 @@ final class FrameReader {
         if (!link.isGreeted || header.life() != link.life || header.yourLife() != meta.life) {
             return;
         }
+        link.heardUnsent = header.unsent();
         link.heardRun = header.run();
         link.heardSerial = header.serial();
         link.flow.heard(header.sentBytes(), header.echoedBytes());

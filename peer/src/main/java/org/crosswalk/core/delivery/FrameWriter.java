@@ -153,7 +153,8 @@ final class FrameWriter {
                         link.taken,
                         link.flow.send(sections.length),
                         link.flow.echo(),
-                        isBusy)
+                        isBusy,
+                        Math.max(0, link.lastSeq - link.window.sent()))
                 .write(new Encoder(sections.length + messages.length + 32));
         link.words.forEach(word -> out.octet(Section.WORD.code()).number(word));
         link.words.clear();

@@ -9,9 +9,18 @@ import org.crosswalk.store.Encoder;
  * @param run with {@code serial}, the state of the sender's disk
  * @param sentBytes with {@code echoedBytes}, the counts of {@link Flow}
  * @param isBusy the sender has more work than it can do at once
+ * @param unsent how many more messages it has queued for the addressee
  */
 record Header(
-        long life, long yourLife, long run, long serial, long taken, long sentBytes, long echoedBytes, boolean isBusy) {
+        long life,
+        long yourLife,
+        long run,
+        long serial,
+        long taken,
+        long sentBytes,
+        long echoedBytes,
+        boolean isBusy,
+        long unsent) {
     /** The frame's first byte. */
     static final int KIND = 1;
 
@@ -24,12 +33,21 @@ record Header(
                 .number(taken)
                 .number(sentBytes)
                 .number(echoedBytes)
-                .flag(isBusy);
+                .flag(isBusy)
+                .number(unsent);
     }
 
     /** From after the first byte. */
     static Header read(Decoder in) {
         return new Header(
-                in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.number(), in.flag());
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.flag(),
+                in.number());
     }
 }

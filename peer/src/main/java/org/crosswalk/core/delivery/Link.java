@@ -104,6 +104,9 @@ public final class Link implements Neighbour {
     /** Its link thread has said so since the last turn. */
     boolean isHeardBusy;
 
+    /** How many messages its last frame has left in its queue. */
+    long heardUnsent;
+
     long toldTaken;
     int untoldBytes;
 
@@ -271,6 +274,7 @@ public final class Link implements Neighbour {
         presence.disconnected(nowMs);
         isGreeted = false;
         inbox.clear();
+        heardUnsent = 0;
         out = null;
         messages = null;
         words.clear();

@@ -38,6 +38,7 @@ public final class Editor implements VisibleRows {
 
     private final Sheet sheet;
 
+    private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
 
@@ -61,6 +62,11 @@ public final class Editor implements VisibleRows {
     }
 
     public void run(Edit typed) {
+        require(
+                undo == null && (typed instanceof Edit.OfRow || !hasRun),
+                "cannot_undo",
+                () -> "an undo must be the only edit of its transaction");
+        hasRun = true;
         if (typed instanceof Edit.OfRow ofRow) {
             sheet.run(ofRow);
         } else {

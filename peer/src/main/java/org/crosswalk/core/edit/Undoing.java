@@ -231,6 +231,18 @@ public final class Undoing {
                         .formatted(plan.atlas.numbers.name(origin), plan.peers.get(plan.self), undo.transaction()));
     }
 
+    /** Whether a neighbour gave a value until the update came round to it, and has said nothing of that cell since. It will give it again. */
+    private boolean hasDisplacedUpstream(Row item, int column) {
+        return item.stateAt(target.previous()).inputs.stream()
+                .filter(input -> input.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL)
+                .anyMatch(input -> item.events.reversed().stream()
+                        .filter(event -> event.stands()
+                                && event.source == input.source()
+                                && (event.kind != State.CHANGE || event.body.cell(column) != null))
+                        .limit(1)
+                        .anyMatch(last -> last.txn.equals(target)));
+    }
+
     /** Copies of an update may have come back. They go only after the undo, so the constraints would not miss a value in time. */
     private void requireValuesLeft(Change change) {
         Image row = change.kind == State.EDIT && !change.rel.isBindings ? shown.row(change.rel, change.row) : null;
@@ -245,6 +257,7 @@ public final class Undoing {
                             || (change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL)
                             || row.cells().get(c).stream()
                                     .anyMatch(cell -> !cell.age().equals(target) && cell.kind() != Cell.Kind.NULL)
+                            || hasDisplacedUpstream(item(change), column)
                             || item(change).stateAt(target.previous()).marks.stream()
                                     .anyMatch(mark -> mark.column() == column),
                     "not_null",
