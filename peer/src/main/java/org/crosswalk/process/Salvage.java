@@ -13,16 +13,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import org.crosswalk.client.ApiException;
 import org.crosswalk.client.PeerClient;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.recovery.EnteredValues;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.driver.UnavailableException;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.rocks.DataFolder;
+import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.sheet.SheetWriter;
 import org.crosswalk.sql.QueryException;
 import org.crosswalk.value.Value;
@@ -64,28 +69,53 @@ public final class Salvage {
             }
             new Issuer(work, alone).ensure(List.of(name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
+            boolean wasRecovering;
+            Network running = alone;
+            SortedMap<String, Long> rows;
+            HeldEdits held;
             try (RunningPeer peer = RunningPeer.start(work, alone, name, work.resolve("data"))) {
-                boolean isRecovering = isRecovering(peer);
-                Network running = isRecovering ? withoutOthers(alone, name, peer.read(Engine::clock)) : alone;
-                if (isRecovering) {
-                    peer.pause();
-                    peer.resume(running);
-                    while (isRecovering(peer)) {
-                        Thread.sleep(POLL);
-                    }
+                wasRecovering = isRecovering(peer);
+                if (wasRecovering) {
+                    running = withoutOthers(alone, name, peer.read(Engine::clock));
+                    recover(peer, running);
                 }
-                return new Outcome(
-                        export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to),
-                        exportHeld(peer.read(engine -> HeldEdits.of(engine, running, name)), to),
-                        isRecovering);
+                rows = export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to);
+                held = peer.read(engine -> HeldEdits.of(engine, name));
             }
+            return new Outcome(rows, exportHeld(lines(held, running, name, work), to), wasRecovering);
         } finally {
             PrivateFiles.deleteAll(work);
         }
     }
 
+    private static void recover(RunningPeer peer, Network network) throws IOException, InterruptedException {
+        peer.pause();
+        peer.resume(network);
+        while (isRecovering(peer)) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    private static List<List<Value>> lines(HeldEdits held, Network network, String name, Path work) throws IOException {
+        Credentials credentials = Credentials.of(work, name);
+        Plan plan = new Plan(network, name, credentials.networkKey(), credentials.peerKey());
+        try (DataFolder copy = DataFolder.open(work.resolve("data"), name);
+                RocksStore store = copy.openStore()) {
+            return held.lines(new EnteredValues(plan, store));
+        }
+    }
+
+    /** At the end of a recovery the store is opened anew, and nothing answers for a moment. */
     private static boolean isRecovering(RunningPeer peer) {
-        return peer.read(Engine::status).state().equals("recovering");
+        try {
+            return peer.read(Engine::status).state().equals("recovering");
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UnavailableException cause
+                    && cause.code().equals("recovering")) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** A recovery waits for every neighbour, so it ends once there is none. */
