@@ -11,7 +11,6 @@ import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.SecondEngine;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Reset;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 
@@ -74,14 +73,5 @@ public enum CoreKind {
 
     public boolean isRestored(Store store) {
         return this == SECOND ? Reset.isRestored(new Batch(store)) : DiskState.isRestored(new Batch(store));
-    }
-
-    public Version versionOf(Store store) {
-        return this == SECOND ? Version.of(store) : DiskState.versionOf(store);
-    }
-
-    /** Whether a store has data, and is from before this version or from another history. */
-    public boolean lacks(Store store, Version version) {
-        return this == SECOND ? version.isMissingFrom(store) : DiskState.lacks(store, version);
     }
 }

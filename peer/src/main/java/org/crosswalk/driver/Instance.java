@@ -11,8 +11,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.lineage.Version;
 import org.crosswalk.core.picture.PictureEngine;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Roster;
 import org.crosswalk.engine.Engine;
@@ -21,7 +22,6 @@ import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Status;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.rocks.RocksStore;
 import org.crosswalk.sql.Tables;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +119,7 @@ public final class Instance {
         long writes = store.writeCount();
         if (asked.isDone() && writes != writesWhenAsked) {
             writesWhenAsked = writes;
-            asked = read(_ -> CoreKind.chosen().versionOf(store)).thenAccept(synced -> version = synced);
+            asked = read(_ -> DiskState.versionOf(store)).thenAccept(synced -> version = synced);
         }
         asked.exceptionally(_ -> null)
                 .completeOnTimeout(null, patienceMs, MILLISECONDS)

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,7 +23,6 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Past;
 import org.crosswalk.link.Links;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -47,7 +47,7 @@ public final class Keeper {
     private final String name;
     private final Credentials credentials;
     private final Keyring keyring;
-    private final Past past;
+    private final Set<String> released;
     private final DataFolder data;
     private final Links links;
     private final LastVersion lastVersion;
@@ -64,7 +64,7 @@ public final class Keeper {
             String name,
             Credentials credentials,
             Keyring keyring,
-            Past past,
+            Set<String> released,
             DataFolder data,
             Links links)
             throws IOException, InterruptedException {
@@ -72,7 +72,7 @@ public final class Keeper {
         this.name = name;
         this.credentials = credentials;
         this.keyring = keyring;
-        this.past = past;
+        this.released = released;
         this.data = data;
         this.links = links;
         lastVersion = new LastVersion(credentials);
@@ -216,7 +216,7 @@ public final class Keeper {
                     credentials.peerKey(),
                     credentials.idRange(),
                     credentials.hasRunBefore(),
-                    past,
+                    released,
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),

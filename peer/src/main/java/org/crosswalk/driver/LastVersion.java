@@ -7,10 +7,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.crosswalk.cores.CoreKind;
+import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.lineage.Version;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +33,10 @@ final class LastVersion {
     /** Has a store go on as if it had come from a backup, if it lacks the version. */
     void check(Store store) {
         Version last = read();
-        if (last != null && CoreKind.chosen().lacks(store, last)) {
+        if (last != null && DiskState.lacks(store, last)) {
             LOG.warning(
                     "the data folder is older than one that this peer has run on, and is taken for a restored backup");
-            CoreKind.chosen().markRestored(store);
+            DiskState.markRestored(store);
         }
     }
 

@@ -1,6 +1,7 @@
 package org.crosswalk.engine;
 
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * What a peer knows apart from its data folder.
@@ -9,7 +10,7 @@ import java.util.OptionalInt;
  * @param peerKey 32 bytes of this peer alone; it encrypts the log that neighbours keep
  * @param idRange the first digits of its generated ids, if the authority has given it a range
  * @param hasRunBefore whether these credentials have started a peer before, on any disk
- *
+ * @param released the former neighbours that a recovery need not wait for
  * @param nonce random, and new at each start
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -19,9 +20,9 @@ public record Identity(
         byte[] peerKey,
         OptionalInt idRange,
         boolean hasRunBefore,
-        Past past,
+        Set<String> released,
         long nonce) {
     public Identity(String name, byte[] networkKey, byte[] peerKey, boolean hasRunBefore, long nonce) {
-        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, Past.NONE, nonce);
+        this(name, networkKey, peerKey, OptionalInt.empty(), hasRunBefore, Set.of(), nonce);
     }
 }

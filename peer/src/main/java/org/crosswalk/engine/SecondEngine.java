@@ -107,7 +107,7 @@ public final class SecondEngine implements Engine {
         self = identity.name();
         this.identity = identity;
         this.store = store;
-        catalogue = new Catalogue(network, identity.past().defaults());
+        catalogue = new Catalogue(network, Past.NONE.defaults());
         core = open(false);
         large = new LargeWork(core, coroutines);
         isOffline = core.batch.counter(OFFLINE) != 0;
@@ -456,12 +456,7 @@ public final class SecondEngine implements Engine {
     private Core open(boolean isOldCopy) {
         long nonce = new SplittableRandom(identity.nonce() + session).nextLong();
         Recovery.Start start = new Recovery.Start(
-                self,
-                identity.peerKey(),
-                identity.hasRunBefore(),
-                identity.past().neighbours(),
-                nonce,
-                session);
+                self, identity.peerKey(), identity.hasRunBefore(), Past.NONE.neighbours(), nonce, session);
         Reset.prepare(store, catalogue, start, isOldCopy);
         return new Core(catalogue, identity, start, store, limits);
     }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
@@ -68,7 +67,7 @@ public final class Links {
     public static Links start(Network network, String name, Keyring keyring, Sockets sockets) throws IOException {
         Links links = new Links(sockets, keyring);
         Peer self = network.peer(name);
-        links.define(network, name, Set.of());
+        links.define(network, name);
         keyring.onChange(() -> sockets.run(links::review));
         if (self.link() != null) {
             sockets.listen(self.link(), channel -> links.attach(channel, null));
@@ -82,11 +81,11 @@ public final class Links {
         return sockets.loop();
     }
 
-    /** Replaces the neighbours, and the former ones that keep deposits. The links must be shut. */
-    public void define(Network network, String name, Set<String> formers) {
+    /** Replaces the neighbours. The links must be shut. */
+    public void define(Network network, String name) {
         sockets.run(() -> {
             neighbours.clear();
-            for (String neighbour : Sets.union(network.neighbours(name), formers)) {
+            for (String neighbour : network.neighbours(name)) {
                 neighbours.put(neighbour, new Neighbour(network.peer(name), network.peer(neighbour)));
             }
         });

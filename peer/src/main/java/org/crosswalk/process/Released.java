@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.protocol.Status;
-import org.crosswalk.recovery.FormerNeighbours;
 
 /**
  * The former neighbours that a recovery need not wait for, since the whole log has been left with others. The list is kept with the
@@ -28,8 +27,8 @@ final class Released {
         write(Sets.intersection(released, formers));
     }
 
-    FormerNeighbours formers() {
-        return new FormerNeighbours(formers, Set.copyOf(Sets.difference(formers, released)));
+    Set<String> names() {
+        return released;
     }
 
     void note(Status status) throws IOException {

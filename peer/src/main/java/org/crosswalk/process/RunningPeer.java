@@ -8,13 +8,13 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.logging.Logger;
 import org.crosswalk.client.Addresses;
+import org.crosswalk.core.recovery.FormerNeighbours;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.driver.Upgrade;
 import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Past;
 import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
@@ -27,7 +27,6 @@ public final class RunningPeer implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
 
     private final String name;
-    private final Applied applied;
     private final Credentials credentials;
     private final Keyring keyring;
     private final CredentialWatch credentialWatch;
@@ -52,7 +51,6 @@ public final class RunningPeer implements AutoCloseable {
         this.credentials = Credentials.of(networkFolder, name);
         credentialWatch =
                 new CredentialWatch(keyring, () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)));
-        applied = new Applied(networkFolder);
         this.keyring = keyring;
         this.data = data;
         this.sockets = sockets;
@@ -104,16 +102,9 @@ public final class RunningPeer implements AutoCloseable {
 
     /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
     synchronized void resume(Network network) throws IOException, InterruptedException {
-        Released released = new Released(credentials, applied.past().formerNeighbours(network, name));
-        links.define(network, name, released.formers().all());
-        Keeper keeper = new Keeper(
-                network,
-                name,
-                credentials,
-                keyring,
-                new Past(released.formers(), applied.past().firstDefaults()),
-                data,
-                links);
+        Released released = new Released(credentials, FormerNeighbours.of(network, name));
+        links.define(network, name);
+        Keeper keeper = new Keeper(network, name, credentials, keyring, released.names(), data, links);
         api.serve(network, name, keeper);
         this.network = network;
         Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper, released));

@@ -17,12 +17,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
-import org.crosswalk.engine.Past;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
@@ -53,7 +53,7 @@ class BackupEndpointTest {
         try (DataFolder data = DataFolder.open(folder.resolve("data"), "north");
                 Sockets sockets = new Sockets()) {
             Links links = Links.start(network, "north", keyring, sockets);
-            Keeper keeper = new Keeper(network, "north", credentials, keyring, Past.NONE, data, links);
+            Keeper keeper = new Keeper(network, "north", credentials, keyring, Set.of(), data, links);
             try {
                 Reply first = new BackupEndpoint(keeper).answer(GET).get();
                 CompletableFuture<Reply> second = new BackupEndpoint(keeper).answer(GET);

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -266,9 +265,9 @@ class LinksTest {
         await("south knows", () -> south.keyring.isRevoked(laptop.keyring.certificate()));
 
         south.links.shut();
-        south.links.define(later, "south", Set.of());
-        laptop.links.define(later, "z_laptop", Set.of());
-        west.links.define(later, "west", Set.of());
+        south.links.define(later, "south");
+        laptop.links.define(later, "z_laptop");
+        west.links.define(later, "west");
         south.open();
         // The laptop is there first, as south is slow to answer.
         Semaphore thaw = new Semaphore(0);

@@ -52,7 +52,6 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
         new Batch(disk).forEach(Space.DEPOSIT.key(), (key, _) -> {
             Decoder in = Decoder.ofKey(key);
             in.number();
-            in.number();
             stamps.add(in.tau());
         });
         return stamps;

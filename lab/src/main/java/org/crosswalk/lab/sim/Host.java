@@ -2,6 +2,7 @@ package org.crosswalk.lab.sim;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import org.crosswalk.core.engine.ThirdEngine;
@@ -37,6 +38,7 @@ public final class Host {
     private MemoryStore disk = new MemoryStore();
     private @Nullable Run run;
     private boolean hasRun;
+    private Set<String> released = Set.of();
     private boolean isRetired;
     private boolean offline;
     private long skewMs;
@@ -134,7 +136,13 @@ public final class Host {
         // Opening a store makes what it finds durable.
         disk.sync();
         Identity identity = new Identity(
-                name, networkKey, peerKey, hasRun, schedule.random().nextLong());
+                name,
+                networkKey,
+                peerKey,
+                OptionalInt.empty(),
+                hasRun,
+                released,
+                schedule.random().nextLong());
         Engine engine;
         try {
             if (Picture.hasServed(disk)) {
@@ -195,6 +203,11 @@ public final class Host {
         Conversion.convert(old, new Plan(network, name, networkKey, peerKey), converted);
         restore(converted);
         core = CoreKind.THIRD;
+    }
+
+    /** From its next start on, a recovery does not wait for these former neighbours. */
+    public void release(String... formers) {
+        released = Set.of(formers);
     }
 
     /** As {@code SIGSTOP}: inputs wait, and its clocks run on. */

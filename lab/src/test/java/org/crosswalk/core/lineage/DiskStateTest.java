@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
 import org.junit.jupiter.api.Test;
 

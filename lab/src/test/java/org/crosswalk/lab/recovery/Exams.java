@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import org.crosswalk.cores.CoreKind;
+import org.crosswalk.core.lineage.DiskState;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -15,11 +18,9 @@ import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
 /** Simulated peers that copy exams along arrows such as {@code "north>south"} or {@code "north>south?i=2"}, and keep their rooms to themselves. */
@@ -66,16 +67,26 @@ final class Exams {
 
     MemoryStore backUp(String peer) {
         MemoryStore backup = host(peer).disk().copy();
-        CoreKind.chosen().markRestored(backup);
+        DiskState.markRestored(backup);
         return backup;
     }
 
-    /** Leaves this peer with an origin's rows alone, as if it were a laptop, or had had them from an earlier release. */
-    void dropDeposits(String origin, String peer) {
-        Batch batch = new Batch(host(peer).disk());
-        Chunks.clear(batch, Space.DEPOSIT.key().fixed32(Ids.of(origin)));
-        Chunks.clear(batch, Space.ROUTE.key().fixed32(Ids.of(origin)));
-        batch.commit();
+    List<Tau> lastStamps(String origin, int count) {
+        return List.copyOf(Log.on(host(origin).disk()).keySet()).reversed().subList(0, count);
+    }
+
+    /** Deletes all copies of these transactions, as if only laptops had had their rows. */
+    void dropDeposits(List<Tau> stamps) {
+        for (Host host : cluster.hosts()) {
+            Batch batch = new Batch(host.disk());
+            stamps.forEach(stamp ->
+                    batch.delete(Space.DEPOSIT.key().number(stamp.origin()).tau(stamp)));
+            batch.commit();
+        }
+    }
+
+    int number(String peer) {
+        return Atlas.of(host(peer).network()).numbers.peer(peer);
     }
 
     /** Destroys these disks at once, and starts the peers. */

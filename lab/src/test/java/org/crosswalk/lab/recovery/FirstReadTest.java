@@ -8,16 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.exchange.Stamp;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Receipt;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A peer that has lost its disk is ready only when it shows all that it showed before. */
@@ -27,7 +24,6 @@ class FirstReadTest {
     private int lastId;
 
     @Test
-    @Tag("both")
     void aLeafWaitsForTheSealsThatItsBusyNeighbourWithholds() {
         for (int seed = 0; seed < SEEDS; seed++) {
             Cluster cluster = start(seed, "east", "hub", "hub", "leaf");
@@ -42,7 +38,6 @@ class FirstReadTest {
     }
 
     @Test
-    @Tag("both")
     void aPeerWaitsForTheRepairOfANeighbourThatRecoversWithIt() {
         for (int seed = 0; seed < SEEDS; seed++) {
             Cluster cluster = start(seed, "east", "hub", "hub", "leaf");
@@ -56,7 +51,6 @@ class FirstReadTest {
     }
 
     @Test
-    @Tag("both")
     void whatShowedInSpiteOfAnAbsentPeerOutlivesEveryNeighboursDisk() {
         Cluster cluster = start(0, "east", "away", "east", "a", "east", "b", "away", "a", "a", "north", "b", "north");
         cluster.setCut("east", "away", true);
@@ -70,25 +64,23 @@ class FirstReadTest {
         requireRowsBack(cluster, "north");
     }
 
-    /** Otherwise a later claim on it would hold it, and take its rows away again. */
     @Test
     void aRestartDoesNotForgetThatARecoveredTransactionShows() {
         Cluster cluster = start(0, "east", "hub", "hub", "north", "north", "leaf");
         insert(cluster, "east");
         cluster.runUntilQuiet();
-        Stamp inserted = cluster.host("east").second().log(0, 1).getFirst().stamp();
         requireRowsBack(cluster, "north");
         cluster.runUntilQuiet();
         cluster.host("hub").kill();
         cluster.host("north").kill();
         cluster.host("north").start();
-        assertThat(cluster.host("north").second().inquire(inserted).receipt())
-                .isEqualTo(new Receipt(Receipt.State.SHOWN, null));
+        cluster.runFor(Cluster.QUIET_MS);
+        assertThat(cluster.host("north").read().rows("exam")).hasSize(1);
+        assertThat(cluster.host("north").engine().held(null, 1)).isEmpty();
     }
 
     /** The disk is lost before a neighbour has the note that the exam shows, so at first north holds it. */
     @Test
-    @Tag("both")
     void aPeerWaitsForAnOutageThatIsHealing() {
         Cluster cluster = start(0, "east", "away", "east", "north", "away", "north", "north", "east");
         cluster.setCut("east", "away", true);

@@ -3,13 +3,13 @@ package org.crosswalk.lab.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.lab.sim.MemoryStore;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A transaction counts as kept only while a neighbour has it on its present disk, and whoever has it gives it back. */
 class KeepersTest {
     @Test
-    @Tag("both")
     void aFormerNeighbourGivesTheLogBack() {
         Exams net = new Exams("north>south west>north");
         net.host("west").kill();
@@ -30,7 +30,46 @@ class KeepersTest {
     }
 
     @Test
-    @Tag("both")
+    void aReleasedNeighbourWithNothingNewCostsNoSecondRecovery() {
+        Exams net = new Exams("north>south west>north");
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.redefine("west>north");
+        net.host("south").kill();
+        net.host("north").release("south");
+        net.wipe("north");
+        assertThat(net.count("north", "exam")).isEqualTo(2);
+        long series = net.host("north").engine().stepSeries();
+
+        net.start("south");
+        net.redefine("north>south west>north");
+
+        assertThat(net.host("north").engine().stepSeries()).isEqualTo(series);
+        assertThat(net.count("south", "exam")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"west>north, 0", "north>south west>north, 3"})
+    void aReleasedNeighbourThatHasMissedThePartingEndsWithTheRightRows(String finalArrows, int exams) {
+        Exams net = new Exams("north>south west>north");
+        net.enter("north", "exam", 2);
+        net.cluster.runUntilQuiet();
+        net.host("south").kill();
+        net.redefine("west>north");
+        net.host("north").release("south");
+        net.wipe("north");
+        net.enter("north", "exam", 1);
+        assertThat(net.count("north", "exam")).isEqualTo(3);
+
+        net.redefine(finalArrows);
+        net.start("south");
+
+        assertThat(net.count("north", "exam")).isEqualTo(3);
+        assertThat(net.count("south", "exam")).isEqualTo(exams);
+        assertThat(net.cluster.hosts()).allMatch(host -> host.engine().status().held() == 0);
+    }
+
+    @Test
     void aNeighbourThatHasRecoveredUnseenIsSentTheLogAgain() {
         Exams net = new Exams("field>north north>south");
         net.enter("field", "exam", 3);
@@ -49,7 +88,6 @@ class KeepersTest {
     }
 
     @Test
-    @Tag("both")
     void aBackupDoesNotVouchForANeighbourThatHasLostItsDiskSince() {
         Exams net = new Exams("north>south east>north");
         net.host("east").kill();
@@ -70,7 +108,6 @@ class KeepersTest {
     }
 
     @Test
-    @Tag("both")
     void peersThatRecoverTogetherGetEachOthersLogsAgain() {
         Exams net = new Exams("north>east north>west");
         net.enter("north", "exam", 2);
@@ -85,7 +122,6 @@ class KeepersTest {
     }
 
     @Test
-    @Tag("both")
     void newEditsCountOnTopOfThoseThatANeighbourHasLost() {
         Exams net = new Exams("north>south");
         net.enter("north", "exam", 5);
@@ -116,6 +152,7 @@ class KeepersTest {
         net.start("south");
         net.host("north").wipe();
         net.redefine("south>north");
+        net.host("north").release("field");
         net.start("north");
 
         assertThat(net.count("north", "exam")).isEqualTo(3);

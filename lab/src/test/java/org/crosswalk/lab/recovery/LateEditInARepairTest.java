@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * North passes on the exams that have a room. East deletes two while it is offline, and north then gives the second its room. So the delete
  * takes back what north has said at a later time, and it comes to a relay that has no disk just then.
  */
-@Tag("third")
 class LateEditInARepairTest {
     @ParameterizedTest
     @ValueSource(strings = {"relay>south", "relay>hub hub>south"})

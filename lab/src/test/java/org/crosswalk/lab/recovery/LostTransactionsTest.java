@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,13 +27,13 @@ class LostTransactionsTest {
         MemoryStore relay = net.backUp("relay");
         net.cluster.commit("north", null, List.of(new Edit.Delete(net.table("north", "exam"), ONE)));
         net.cluster.runUntilQuiet();
+        List<Tau> lost = net.lastStamps("north", 1);
         net.host("relay").kill();
         net.start("east");
         net.enter("north", "room", 2_001);
         net.cluster.runUntilQuiet();
 
-        net.dropDeposits("north", "south");
-        net.dropDeposits("north", "west");
+        net.dropDeposits(lost);
         net.host("relay").restore(relay);
         net.host("north").wipe();
         if (missesTheFirstRecovery) {
@@ -67,7 +68,7 @@ class LostTransactionsTest {
             net.cluster.commit("north", null, List.of(new Edit.Update(exam, TWO, Map.of(1, new Value.Int(9)))));
             net.cluster.runUntilQuiet();
 
-            net.cluster.hosts().forEach(host -> net.dropDeposits("north", host.name()));
+            net.dropDeposits(net.lastStamps("north", 2));
             net.host("north").restore(north);
             net.host("relay").restore(relay);
             if (variant.equals("west is away")) {

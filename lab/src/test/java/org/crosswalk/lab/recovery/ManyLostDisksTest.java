@@ -11,15 +11,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Space;
+import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -67,7 +63,7 @@ class ManyLostDisksTest {
             if (random.nextBoolean()) {
                 strike();
             }
-            Map<String, Set<Long>> onSomeDisk = Maps.toMap(PEERS, this::onSomeDisk);
+            Map<String, Set<Tau>> onSomeDisk = Maps.toMap(PEERS, this::onSomeDisk);
             PEERS.forEach(peer -> net.host(peer).start());
             net.cluster.runFor(random.nextInt(2_000));
             net.redefine(arrows);
@@ -75,7 +71,7 @@ class ManyLostDisksTest {
             for (String origin : PEERS) {
                 assertThat(net.host(origin).engine().status().state()).isEqualTo("ready");
                 assertThat(net.onOneDisk(origin)).isZero();
-                assertThat(clocks(net.host(origin), Space.LOG.key())).containsAll(onSomeDisk.get(origin));
+                assertThat(Log.on(net.host(origin).disk()).keySet()).containsAll(onSomeDisk.get(origin));
                 for (String peer : PEERS) {
                     assertThat(rows(peer, origin))
                             .as("%s's rows at %s in round %d", origin, peer, round)
@@ -111,19 +107,12 @@ class ManyLostDisksTest {
         }
     }
 
-    private Set<Long> onSomeDisk(String origin) {
-        Set<Long> all = clocks(net.host(origin), Space.LOG.key());
-        net.cluster
-                .hosts()
-                .forEach(host -> all.addAll(clocks(host, Space.DEPOSIT.key().fixed32(Ids.of(origin)))));
+    private Set<Tau> onSomeDisk(String origin) {
+        Set<Tau> all = new HashSet<>(Log.on(net.host(origin).disk()).keySet());
+        net.cluster.hosts().forEach(host -> all.addAll(Log.depositsOn(host.disk())));
+        int number = net.number(origin);
+        all.removeIf(stamp -> stamp.origin() != number);
         return all;
-    }
-
-    private static Set<Long> clocks(Host host, Encoder prefix) {
-        Set<Long> clocks = new HashSet<>();
-        new Batch(host.disk())
-                .forEach(prefix, (key, _) -> clocks.add(new Decoder(key, key.length - Long.BYTES).fixed64()));
-        return clocks;
     }
 
     private Map<List<Value>, List<Value>> rows(String peer, String origin) {

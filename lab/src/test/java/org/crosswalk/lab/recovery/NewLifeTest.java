@@ -14,13 +14,11 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nothing of the history that a recovery or a restore replaces passes for the new one's. */
-@Tag("both")
 class NewLifeTest {
     @Test
     void aStreamResumesOnASnapshotOnlyFromTheStepsThatItHas() {

@@ -8,12 +8,10 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lost disks and old copies still cost. */
-@Tag("both")
 class OldCopiesTest {
 
     @Test

@@ -8,18 +8,15 @@ import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction lasts while any campus that has had a part of it keeps its disk. */
 class RelayedDepositsTest {
     private static final String CHAIN = "north>relay relay>hub hub>south";
 
     @Test
-    @Tag("both")
     void aTransactionThatHasReachedAThirdPeerOutlivesTwoDisks() {
         Exams net = new Exams("north>relay relay>south");
         net.enter("north", "exam", 1);
@@ -60,8 +57,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("third")
-    @ExpectedToFail("the third core keeps two copies of a transaction, however far that goes")
     void oneThatHasReachedAFourthOutlivesThree() {
         Exams net = new Exams(CHAIN);
         net.enter("north", "exam", 1);
@@ -73,7 +68,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("both")
     void anInsertDoesNotOutliveItsDelete() {
         Exams net = new Exams("north>relay relay>south east>north");
         net.host("relay").kill();
@@ -94,7 +88,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("both")
     void whatWasSentNowhereComesBackWithTheRestOfItsTransaction() {
         Exams net = new Exams(CHAIN);
         MemoryStore relay = net.backUp("relay");
@@ -114,7 +107,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("both")
     void moreThanFitInOneMessageComeBack() {
         Exams net = new Exams(CHAIN);
         net.enter("north", "exam", 3_000);
@@ -126,7 +118,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("both")
     void aRelayedTransactionOutlivesTwoDisksAndThenTwoMore() {
         Exams net = new Exams("north>relay relay>south");
         net.enter("north", "exam", 1);
@@ -173,7 +164,6 @@ class RelayedDepositsTest {
     }
 
     @Test
-    @Tag("both")
     void oneThatComesBackWhileTheLogIsReadAgainGetsItsRows() {
         Exams net = new Exams("north>relay relay>south east>north");
         net.host("east").kill();

@@ -12,11 +12,9 @@ import org.crosswalk.engine.Engine;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A relay with a few thousand rows loses its disk, so that its recovery takes many turns. */
-@Tag("third")
 class RepairTest {
     private static final int ROWS = 4_000;
 

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A peer is not ready with less than it has acknowledged, unless it says so. North's room is sent nowhere, so south alone keeps it. */
-@Tag("both")
 class ReportedLossesTest {
     private final Exams net = new Exams("north>south");
     private final MemoryStore backupOfSouth = net.backUp("south");

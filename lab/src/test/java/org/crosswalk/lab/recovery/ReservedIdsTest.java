@@ -8,10 +8,8 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("both")
 class ReservedIdsTest {
     @Test
     void theirBlocksAreInTheStoreWithoutAnotherTurn() {

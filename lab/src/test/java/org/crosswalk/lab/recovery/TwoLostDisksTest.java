@@ -18,12 +18,10 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Disks are lost or go back to backups, several at once and while another peer is away. Each peer edits only its own exams. */
-@Tag("third")
 class TwoLostDisksTest {
     private static final List<String> PEERS = List.of("a", "b", "c", "d", "e");
     /** Each reaches every peer from every other. */

@@ -73,7 +73,7 @@ final class FrameWriter {
         Link link = entry.link;
         byte[] body = entry.seq <= link.lastVoid ? Batch.NOTHING : outboxes.body(entry);
         boolean isLate = outboxes.isLate(entry);
-        if (body.length > 0 && !prepareFor(link, Message.Envelope.read(body), isLate)) {
+        if (body.length > 0 && !prepareFor(link, entry.seq, Message.Envelope.read(body), isLate)) {
             return false;
         }
         if (link.messages == null) {
@@ -93,7 +93,7 @@ final class FrameWriter {
     }
 
     /** Deposits go ahead of a message, and seals follow it. Returns whether it may go. */
-    private boolean prepareFor(Link link, Message.Envelope message, boolean isLate) {
+    private boolean prepareFor(Link link, long seq, Message.Envelope message, boolean isLate) {
         if (link.isLaptop) {
             pages.allow(link, message.wave(), message.launched());
         } else if (outboxes.isLaptop()
@@ -112,7 +112,7 @@ final class FrameWriter {
         if (!isWaveMentioned) {
             pages.mention(link, message.wave());
         }
-        return true;
+        return deposits.forward(link, seq, message.named());
     }
 
     /** Adds the link's frame, if one is due. Returns when its next heartbeat is. */

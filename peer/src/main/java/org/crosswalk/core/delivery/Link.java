@@ -39,7 +39,8 @@ public final class Link implements Neighbour {
     /** The last edition that changed a mapping between the two. They talk only if both have it. */
     final Tau edition;
 
-    private boolean isStoodInFor;
+    private boolean isFormer;
+    private boolean isAwaited = true;
 
     // What is stored.
 
@@ -220,14 +221,22 @@ public final class Link implements Neighbour {
         return isClosed;
     }
 
-    @Override
-    public boolean isAwaited() {
-        return !isClosed && !isStoodInFor;
+    public void markFormer() {
+        isFormer = true;
     }
 
-    /** This peer's recovery does without it. */
-    public void standInFor() {
-        isStoodInFor = true;
+    public void doNotAwait() {
+        isAwaited = false;
+    }
+
+    @Override
+    public boolean isFormer() {
+        return isClosed || isFormer;
+    }
+
+    @Override
+    public boolean isAwaited() {
+        return !isClosed && isAwaited;
     }
 
     @Override
@@ -256,8 +265,14 @@ public final class Link implements Neighbour {
     }
 
     /** How many more bytes of what can wait may go into this turn's frame. */
-    int room() {
+    @Override
+    public int room() {
         return Math.clamp(flow.room() - (out == null ? 0 : out.size()), 0, Flow.MOST_UNREAD_BYTES);
+    }
+
+    @Override
+    public long lastLostMessage() {
+        return lastVoid;
     }
 
     long deadlineMs() {

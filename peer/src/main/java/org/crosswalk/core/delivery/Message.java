@@ -1,9 +1,12 @@
 package org.crosswalk.core.delivery;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.store.Decoder;
@@ -43,12 +46,24 @@ public record Message(
     /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
     public static final int REWRITE = 32, PACED = 7 * REWRITE;
 
-    /** What the sender needs of an encoded message. {@code mentioned} has its latest stamp of each origin. */
-    record Envelope(Tau wave, Tau launched, Tau[] mentioned) {
+    /** What the sender needs of an encoded message. {@code named} has the stamps of all transactions that it has something of. */
+    record Envelope(Tau wave, Tau launched, List<Tau> named) {
         static Envelope read(byte[] body) {
             Decoder in = new Decoder(body);
             in.number();
-            return new Envelope(in.tau(), in.tau(), in.taus());
+            return read(in);
+        }
+
+        private static Envelope read(Decoder in) {
+            Tau wave = in.tau();
+            return new Envelope(wave, in.tau(), in.list(() -> in.tau(wave)));
+        }
+
+        /** The latest stamp of each origin. Its seal must follow the message. */
+        Collection<Tau> mentioned() {
+            Map<Integer, Tau> latest = new LinkedHashMap<>();
+            named.forEach(stamp -> latest.merge(stamp.origin(), stamp, Tau::max));
+            return latest.values();
         }
     }
 
@@ -83,29 +98,11 @@ public record Message(
         return (flags & flag) != 0;
     }
 
-    /** It begins with the latest stamp that it mentions of each origin, whose seals must follow it. */
+    /** It begins with its {@link Envelope}. */
     byte[] encode() {
-        Tau[] stamps = mention(new Tau[0], wave);
-        for (Tau rest : rests) {
-            stamps = mention(stamps, rest);
-        }
-        for (Change change : changes) {
-            stamps = mention(mention(stamps, change.tau.txn()), change.body.root());
-            stamps = mention(stamps, (change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn());
-            for (Cell first : change.body.cells()) {
-                for (Cell cell = first; cell != null; cell = cell.next()) {
-                    stamps = mention(
-                            stamps,
-                            cell.author().clock() == 1 ? change.body.member().txn() : cell.author());
-                }
-            }
-        }
-        Encoder out = new Encoder(64 + 80 * changes.size())
-                .number(flags)
-                .tau(wave)
-                .tau(launched)
-                .taus(stamps)
-                .number(rests.size());
+        Encoder out =
+                new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched);
+        out.list(named(), stamp -> out.tau(stamp, wave)).number(rests.size());
         for (Tau rest : rests) {
             out.tau(rest);
         }
@@ -118,31 +115,34 @@ public record Message(
         return out.toBytes();
     }
 
-    private static Tau[] mention(Tau[] stamps, Tau stamp) {
-        if (stamp.clock() <= 1 || stamp.isEdition()) {
-            return stamps;
+    private Set<Tau> named() {
+        Set<Tau> stamps = new LinkedHashSet<>();
+        stamps.add(wave);
+        stamps.addAll(rests);
+        for (Change change : changes) {
+            stamps.add(change.tau.txn());
+            stamps.add(change.body.root());
+            stamps.add((change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn());
+            for (Cell first : change.body.cells()) {
+                for (Cell cell = first; cell != null; cell = cell.next()) {
+                    stamps.add(cell.author().clock() == 1 ? change.body.member().txn() : cell.author());
+                }
+            }
         }
-        int at = 0;
-        while (at < stamps.length && stamps[at].origin() != stamp.origin()) {
-            at++;
-        }
-        Tau[] all = at < stamps.length ? stamps : Arrays.copyOf(stamps, at + 1);
-        all[at] = at < stamps.length ? Tau.max(all[at], stamp) : stamp;
-        return all;
+        stamps.removeIf(stamp -> stamp.clock() <= 1 || stamp.isEdition());
+        return stamps;
     }
 
     static Message decode(byte[] body) {
         Decoder in = new Decoder(body);
         int flags = in.integer();
-        Tau wave = in.tau();
-        Tau launched = in.tau();
-        in.taus();
+        Envelope envelope = Envelope.read(in);
         List<Tau> rests = List.of(in.taus());
         RepairNote note = (flags & NOTE) != 0 ? RepairNote.read(in) : null;
         List<Change> changes = new ArrayList<>();
         while (in.hasMore()) {
-            changes.add(Change.read(in, wave));
+            changes.add(Change.read(in, envelope.wave));
         }
-        return new Message(flags, wave, launched, rests, changes, note);
+        return new Message(flags, envelope.wave, envelope.launched, rests, changes, note);
     }
 }

@@ -3,6 +3,7 @@ package org.crosswalk.core.deposits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -61,11 +62,11 @@ final class Copy {
     }
 
     /** Sends the entries between these two, as far as there is room. Returns whether that is all. A refill skips none. */
-    boolean send(Neighbour keeper, Entries entries, Tau after, Tau upTo, long nowMs) {
+    boolean send(BiConsumer<Tau, byte[]> deposit, Entries entries, Tau after, Tau upTo, long nowMs) {
         sent = isRefilling ? sent : Tau.max(sent, after);
         if (sent.isBefore(upTo) && hasRoom()) {
             entries.scan(sent, (stamp, encrypted) -> {
-                Section.DEPOSIT.sayTo(keeper).tau(stamp).bytes(encrypted);
+                deposit.accept(stamp, encrypted);
                 sent = stamp;
                 unconfirmed.add(new Sent(stamp, encrypted.length, nowMs));
                 unconfirmedBytes += encrypted.length;

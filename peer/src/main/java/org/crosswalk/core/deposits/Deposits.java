@@ -25,6 +25,7 @@ public final class Deposits {
     private final OwnLog log;
     private final OwnCopies own;
     private final KeptEntries kept;
+    private final Forwarding forwarding;
     private final Returns returns;
     private final Losses losses;
     /** By origin. */
@@ -46,8 +47,9 @@ public final class Deposits {
         this.neighbours = neighbours;
         this.nowMs = nowMs;
         log = new OwnLog(batch, meta, peerKey);
-        own = new OwnCopies(self, batch, meta, neighbours, log);
         kept = new KeptEntries(batch);
+        forwarding = new Forwarding(self, batch, neighbours, log, kept);
+        own = new OwnCopies(self, batch, meta, neighbours, log, forwarding);
         losses = new Losses(batch, wallMs);
         returns = new Returns(self, meta, neighbours, log, kept, losses);
         for (Neighbour neighbour : neighbours) {
@@ -59,7 +61,7 @@ public final class Deposits {
     }
 
     private Relay relayFor(Neighbour origin) {
-        return relays.computeIfAbsent(origin.peer(), _ -> new Relay(origin, batch, kept, neighbours));
+        return relays.computeIfAbsent(origin.peer(), _ -> new Relay(origin, batch, kept, neighbours, forwarding));
     }
 
     /** This peer recovers, but has lost none of the copies that it keeps. */
@@ -81,8 +83,8 @@ public final class Deposits {
 
     /** Once a turn, after its messages. Returns when to look again. */
     public long send() {
-        returns.send();
-        long wakeAtMs = own.send(nowMs.getAsLong());
+        long wakeAtMs = returns.send() ? nowMs.getAsLong() : Long.MAX_VALUE;
+        wakeAtMs = Math.min(wakeAtMs, own.send(nowMs.getAsLong()));
         for (Relay relay : relays.values()) {
             wakeAtMs = Math.min(wakeAtMs, relay.send(nowMs.getAsLong()));
         }
@@ -98,9 +100,14 @@ public final class Deposits {
                 || relay.sendUpTo(neighbour, stamp, nowMs.getAsLong());
     }
 
-    /** Returns whether messages may follow. A neighbour that recovers first gets the copies that went with its disk. */
+    /** Sends the entries of the transactions that a message names, unless the neighbour has them. Returns whether it may follow. */
+    public boolean forward(Neighbour neighbour, long message, List<Tau> named) {
+        return forwarding.sendAhead(neighbour, message, named);
+    }
+
+    /** Returns whether messages may follow. A neighbour that recovers first gets the logs that went with its disk. */
     public boolean sendRefill(Neighbour neighbour) {
-        return !neighbour.isRecovering() || own.sendRefill(neighbour, nowMs.getAsLong());
+        return !neighbour.isRecovering() || (own.sendRefill(neighbour, nowMs.getAsLong()) && !returns.owes(neighbour));
     }
 
     public boolean owesConfirmation(Neighbour neighbour) {
@@ -119,11 +126,12 @@ public final class Deposits {
         Section section = Section.read(in);
         Runnable effect = switch (section) {
             case DEPOSIT -> both(in.tau(), in.bytes(), (stamp, entry) -> keep(from, stamp, entry));
+            case FORWARD -> both(in.tau(), in.bytes(), (stamp, entry) -> forwarding.take(from, stamp, entry));
             case KEPT -> both(from, in.tau(), this::confirmed);
             case PASS ->
                 both(in.tau(), in.tau(), (after, upTo) -> relayFor(from).pass(after, upTo));
             case PASSED -> both(own, in.tau(), OwnCopies::passed);
-            case ASK -> () -> returns.readAsk(from);
+            case ASK -> both(in.integer(), in.integer(), (origin, distance) -> returns.readAsk(from, origin, distance));
             case RETURN -> both(in.tau(), in.bytes(), (stamp, entry) -> returns.readReturn(from, stamp, entry));
             case RETURNED -> returns.decodeReturned(from, in);
         };
@@ -138,7 +146,7 @@ public final class Deposits {
     }
 
     private void keep(Neighbour giver, Tau stamp, byte[] encrypted) {
-        kept.put(giver.peer(), stamp, encrypted);
+        forwarding.take(giver, stamp, encrypted);
         meta.depositsKept++;
         unconfirmed.get(giver.index()).put(stamp.origin(), stamp);
     }
@@ -156,6 +164,7 @@ public final class Deposits {
         own.disconnected(neighbour);
         relays.values().forEach(relay -> relay.disconnected(neighbour));
         returns.disconnected(neighbour);
+        forwarding.disconnected(neighbour);
     }
 
     /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */
@@ -170,6 +179,21 @@ public final class Deposits {
     /** The neighbour is retired, so what it kept of this peer's log goes to another. */
     public void gone(Neighbour neighbour) {
         own.gone(neighbour);
+    }
+
+    /** At a start. What a neighbour kept goes to another when the last mapping between the two is dropped. */
+    public void noteStanding(Neighbour neighbour) {
+        if (neighbour.isRetired()) {
+            return;
+        }
+        String counter = "parted from " + neighbour.name();
+        if (neighbour.isFormer() && batch.counter(counter) == 0) {
+            gone(neighbour);
+        }
+        batch.setCounter(counter, neighbour.isFormer() ? 1 : 0);
+        if (!neighbour.isAwaited()) {
+            returns.askForOwnLog();
+        }
     }
 
     /**
@@ -191,10 +215,17 @@ public final class Deposits {
         }
     }
 
-    /** One that has given what it has may itself be waiting for a neighbour. It counts only once no other is missing. */
     public boolean awaitsLogFrom(Neighbour neighbour) {
-        return returns.hasNothingFrom(neighbour)
-                || (!returns.hasAllFrom(neighbour) && neighbours.stream().noneMatch(returns::hasNothingFrom));
+        return returns.awaits(neighbour);
+    }
+
+    public boolean hasLogFrom(Neighbour neighbour) {
+        return returns.hasOwnLogFrom(neighbour);
+    }
+
+    /** Whether a transaction of this peer's has come back after it had gone on without it. It then has to start over. */
+    public boolean hasMissedOwnEntry() {
+        return returns.hasMissedOwnEntry();
     }
 
     /** How many own transactions would go with this disk, at most. */

@@ -8,7 +8,7 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** Other peers' encrypted transactions, by the neighbour that has given them, then by origin and stamp. They outlast a recovery. */
+/** Other peers' encrypted transactions, by origin and stamp. They outlast a recovery. */
 final class KeptEntries {
     private final Batch batch;
 
@@ -16,38 +16,24 @@ final class KeptEntries {
         this.batch = batch;
     }
 
-    private static Encoder prefix(int giver) {
-        return Space.DEPOSIT.key().number(giver);
+    private static Encoder prefix(int origin) {
+        return Space.DEPOSIT.key().number(origin);
     }
 
-    private static Encoder key(int giver, int origin, Tau stamp) {
-        return prefix(giver).number(origin).tau(stamp);
+    void put(Tau stamp, byte[] encrypted) {
+        batch.put(prefix(stamp.origin()).tau(stamp), encrypted);
     }
 
-    private static Tau stampOf(byte[] key) {
-        Decoder in = Decoder.ofKey(key);
-        in.number();
-        in.number();
-        return in.tau();
+    byte @Nullable [] get(Tau stamp) {
+        return batch.get(prefix(stamp.origin()).tau(stamp));
     }
 
-    void put(int giver, Tau stamp, byte[] encrypted) {
-        batch.put(key(giver, stamp.origin(), stamp), encrypted);
-    }
-
-    /** Visits what a neighbour has given of its own log after this stamp, while the visitor returns true. */
+    /** Visits those of one origin after this stamp, while the visitor returns true. */
     void scanLogOf(int origin, Tau after, BiPredicate<Tau, byte[]> visitor) {
-        batch.scan(
-                prefix(origin).number(origin),
-                key(origin, origin, after.next()),
-                (key, entry) -> visitor.test(stampOf(key), entry));
-    }
-
-    /** The same for all that it has given, after the entry of this stamp or from the start. */
-    void scanGivenBy(int giver, @Nullable Tau after, BiPredicate<Tau, byte[]> visitor) {
-        batch.scan(
-                prefix(giver),
-                after == null ? prefix(giver) : key(giver, after.origin(), after.next()),
-                (key, entry) -> visitor.test(stampOf(key), entry));
+        batch.scan(prefix(origin), prefix(origin).tau(after.next()), (key, entry) -> {
+            Decoder in = Decoder.ofKey(key);
+            in.number();
+            return visitor.test(in.tau(), entry);
+        });
     }
 }

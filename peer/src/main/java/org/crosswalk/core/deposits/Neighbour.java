@@ -16,7 +16,10 @@ public interface Neighbour {
 
     boolean isRetired();
 
-    /** Whether this peer's recovery waits for it. */
+    /** It is retired, or all mappings between the two have been dropped. It is given no log to keep. */
+    boolean isFormer();
+
+    /** Whether a recovery of this peer's waits for it, or has done so. */
     boolean isAwaited();
 
     /** What is said now goes out with this turn's frame. */
@@ -29,6 +32,12 @@ public interface Neighbour {
 
     /** The size of this turn's frame so far, which is 0 unless it gets one anyway. */
     int frameBytes();
+
+    /** How many more bytes may go into this turn's frame before it has read the earlier ones. */
+    int room();
+
+    /** Messages up to this number were for a disk that it has lost. */
+    long lastLostMessage();
 
     /** Begins a section of this turn's frame, which the other side hands to {@link Deposits#decode}. */
     Encoder sayOfDeposits();

@@ -43,8 +43,8 @@ public final class OldDeposits {
         return Space.OLD_PAGE.key().fixed64(clock);
     }
 
-    public static void keepFor(int giver, Tau stamp, byte[] encrypted, Batch batch) {
-        new KeptEntries(batch).put(giver, stamp, encrypted);
+    public static void keepFor(Tau stamp, byte[] encrypted, Batch batch) {
+        new KeptEntries(batch).put(stamp, encrypted);
     }
 
     /** Nothing if it is no such deposit of this peer's. One is a byte for its format, an initialisation vector, and AES-GCM. */

@@ -26,12 +26,13 @@ final class OwnCopies {
 
     private boolean isChanged;
 
-    OwnCopies(int self, Batch batch, Meta meta, List<? extends Neighbour> neighbours, OwnLog log) {
+    OwnCopies(
+            int self, Batch batch, Meta meta, List<? extends Neighbour> neighbours, OwnLog log, Forwarding forwarding) {
         this.self = self;
         this.batch = batch;
         this.meta = meta;
         this.neighbours = neighbours;
-        replication = new Replication(self, log, 2, neighbours);
+        replication = new Replication(self, log, 2, neighbours, forwarding);
         askedToPass = new Tau[neighbours.size()];
         Arrays.fill(askedToPass, Tau.NONE);
         if (batch.get(key()) instanceof byte[] record) {
@@ -52,11 +53,15 @@ final class OwnCopies {
     }
 
     private boolean isAlone() {
-        return neighbours.stream().allMatch(Neighbour::isRetired);
+        return neighbours.stream().allMatch(Neighbour::isFormer);
     }
 
     /** Returns when to look again. */
     long send(long nowMs) {
+        if (isInDoubt && !replication.isAnyRefilling()) {
+            // It had no neighbour when the last keeper went.
+            neighbours.stream().filter(other -> !other.isFormer()).findFirst().ifPresent(this::refill);
+        }
         replication.sendRefills(nowMs);
         long wakeAtMs = replication.isComplete() || meta.isRecovering ? Long.MAX_VALUE : sendNew(nowMs);
         if (isChanged) {
@@ -96,7 +101,7 @@ final class OwnCopies {
 
     /** Returns whether all up to this stamp is safe, or on its way to this neighbour. */
     boolean sendUpTo(Neighbour neighbour, Tau stamp, long nowMs) {
-        return stamp.isAtMost(replication.safe()) || replication.send(neighbour, stamp, nowMs);
+        return stamp.isAtMost(replication.safe()) || neighbour.isFormer() || replication.send(neighbour, stamp, nowMs);
     }
 
     /** Returns whether the neighbour has been sent all that went with its disk. */
@@ -131,18 +136,22 @@ final class OwnCopies {
     /** The neighbour has lost its disk, and is sent the whole log. */
     void lost(Neighbour neighbour) {
         noteLoss(neighbour);
-        replication.beginAnew(neighbour, meta.lastSafe.isSome());
+        refill(neighbour);
     }
 
     /** The neighbour may never return, so another is sent the whole log: if possible a campus, and one that is there. */
     void gone(Neighbour neighbour) {
         noteLoss(neighbour);
         Neighbour heir = neighbours.stream()
-                .filter(other -> !other.equals(neighbour) && !other.isRetired())
+                .filter(other -> !other.equals(neighbour) && !other.isFormer())
                 .map(Neighbour.class::cast)
                 .min(Comparator.comparing(Neighbour::isLaptop).thenComparing(other -> !other.isGreeted()))
                 .orElse(neighbour);
-        replication.beginAnew(heir, meta.lastSafe.isSome());
+        refill(heir);
+    }
+
+    private void refill(Neighbour keeper) {
+        replication.beginAnew(keeper, meta.lastSafe.isSome() && !keeper.isFormer());
     }
 
     /** What is safe has two copies, so it still has one after a first loss. */

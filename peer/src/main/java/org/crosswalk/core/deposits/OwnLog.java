@@ -1,6 +1,9 @@
 package org.crosswalk.core.deposits;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
@@ -11,21 +14,27 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** This peer's transactions. They are stored in the clear, and encrypted as they leave. */
+/** This peer's transactions. They are stored in the clear, and compressed and encrypted as they leave. */
 public final class OwnLog implements Entries {
-    private record Entry(Tau stamp, byte[] encrypted) {}
-
     private static final String LAST_REPAIR = "last repair";
     private static final int MOST_RECENT = 64;
-    private static final int MOST_RECENT_BYTES = 4_096;
+    private static final int MOST_CACHED_BYTES = 512 << 10;
+    private static final int BYTES_OF_A_CACHED_ENTRY = 256;
 
     private final Batch batch;
     private final Meta meta;
     private final byte[] peerKey;
     private final SivCipher cipher;
-    /** The latest small entries, by their predecessors. They spare a scan, and a second encryption. */
-    private final SequencedMap<Tau, Entry> recent = new LinkedHashMap<>();
+    /** The latest stamps, by their predecessors. They spare a scan. */
+    private final SequencedMap<Tau, Tau> recent = new LinkedHashMap<>();
+    /** An entry mostly leaves for several neighbours at about one time. */
+    private final Cache<Tau, byte[]> encrypted = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MOST_CACHED_BYTES)
+            .weigher((Tau _, byte[] entry) -> BYTES_OF_A_CACHED_ENTRY + entry.length)
+            .build();
 
     OwnLog(Batch batch, Meta meta, byte[] peerKey) {
         this.batch = batch;
@@ -41,9 +50,7 @@ public final class OwnLog implements Entries {
     /** The stamp is after all that it has. */
     public void append(Tau stamp, byte[] entry) {
         batch.put(key(stamp), entry);
-        if (entry.length <= MOST_RECENT_BYTES) {
-            recent.put(meta.lastLogged, new Entry(stamp, encrypt(stamp, entry)));
-        }
+        recent.put(meta.lastLogged, stamp);
         if (recent.size() > MOST_RECENT) {
             recent.pollFirstEntry();
         }
@@ -65,9 +72,18 @@ public final class OwnLog implements Entries {
 
     /** Whether a seal of this peer's, which names a transaction or the moment before one, names one that the disk does not know. */
     public boolean lacks(Tau seal) {
-        return seal.isAfter(batch.tau(LAST_REPAIR))
-                && batch.get(key(seal)) == null
-                && batch.get(key(seal.next())) == null;
+        return seal.isAfter(batch.tau(LAST_REPAIR)) && !has(seal) && !has(seal.next());
+    }
+
+    boolean has(Tau stamp) {
+        return batch.get(key(stamp)) != null;
+    }
+
+    byte @Nullable [] encrypted(Tau stamp) {
+        if (encrypted.getIfPresent(stamp) instanceof byte[] cached) {
+            return cached;
+        }
+        return batch.get(key(stamp)) instanceof byte[] entry ? encrypt(stamp, entry) : null;
     }
 
     @Override
@@ -78,8 +94,8 @@ public final class OwnLog implements Entries {
     @Override
     public void scan(Tau after, BiPredicate<Tau, byte[]> visitor) {
         Tau done = after;
-        for (; recent.get(done) instanceof Entry next; done = next.stamp) {
-            if (!visitor.test(next.stamp, next.encrypted)) {
+        for (; recent.get(done) instanceof Tau next; done = next) {
+            if (!visitor.test(next, Objects.requireNonNull(encrypted(next)))) {
                 return;
             }
         }
@@ -90,12 +106,12 @@ public final class OwnLog implements Entries {
     }
 
     /** Stores an entry that a keeper gives back. Returns false if that is not what this peer has deposited. */
-    boolean takeBack(Tau stamp, byte[] encrypted) {
-        Optional<byte[]> entry = cipher.decrypt(key(stamp).toBytes(), encrypted);
+    boolean takeBack(Tau stamp, byte[] returned) {
+        Optional<byte[]> entry = cipher.decrypt(key(stamp).toBytes(), returned).map(Compression::expand);
         entry.ifPresent(bytes -> batch.put(key(stamp), bytes));
         if (entry.isEmpty()
                 && stamp.isOld()
-                && OldDeposits.open(peerKey, encrypted).orElse(null) instanceof OldDeposits.Page page) {
+                && OldDeposits.open(peerKey, returned).orElse(null) instanceof OldDeposits.Page page) {
             page.keep(batch);
             return true;
         }
@@ -103,6 +119,8 @@ public final class OwnLog implements Entries {
     }
 
     private byte[] encrypt(Tau stamp, byte[] entry) {
-        return cipher.encrypt(key(stamp).toBytes(), entry);
+        byte[] result = cipher.encrypt(key(stamp).toBytes(), Compression.compress(entry));
+        encrypted.put(stamp, result);
+        return result;
     }
 }

@@ -22,11 +22,16 @@ final class Relay implements Entries {
 
     private Tau told = Tau.NONE;
 
-    Relay(Neighbour origin, Batch batch, KeptEntries kept, List<? extends Neighbour> neighbours) {
+    Relay(
+            Neighbour origin,
+            Batch batch,
+            KeptEntries kept,
+            List<? extends Neighbour> neighbours,
+            Forwarding forwarding) {
         this.origin = origin;
         this.batch = batch;
         this.kept = kept;
-        replication = new Replication(origin.peer(), this, 1, neighbours);
+        replication = new Replication(origin.peer(), this, 1, neighbours, forwarding);
         if (batch.get(key(origin)) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             last = in.tau();

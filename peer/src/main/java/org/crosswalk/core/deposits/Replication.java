@@ -18,13 +18,20 @@ final class Replication {
     private final Entries entries;
     private final int copiesWanted;
     private final List<? extends Neighbour> neighbours;
+    private final Forwarding forwarding;
     private final Copy[] copies;
     private Tau safe = Tau.NONE;
 
     /** @param copiesWanted 1 or 2 */
-    Replication(int origin, Entries entries, int copiesWanted, List<? extends Neighbour> neighbours) {
+    Replication(
+            int origin,
+            Entries entries,
+            int copiesWanted,
+            List<? extends Neighbour> neighbours,
+            Forwarding forwarding) {
         this.origin = origin;
         this.entries = entries;
+        this.forwarding = forwarding;
         this.copiesWanted = copiesWanted;
         this.neighbours = neighbours;
         copies = neighbours.stream().map(_ -> new Copy()).toArray(Copy[]::new);
@@ -74,7 +81,10 @@ final class Replication {
     List<Neighbour> keepers(long nowMs) {
         List<Neighbour> keepers = new ArrayList<>();
         for (Neighbour neighbour : neighbours) {
-            if (neighbour.isGreeted() && neighbour.peer() != origin && nowMs < dueMs(neighbour)) {
+            if (neighbour.isGreeted()
+                    && !neighbour.isFormer()
+                    && neighbour.peer() != origin
+                    && nowMs < dueMs(neighbour)) {
                 keepers.add(neighbour);
             }
         }
@@ -93,7 +103,13 @@ final class Replication {
 
     /** Sends what is short of copies, up to this stamp. Returns whether that is all sent. */
     boolean send(Neighbour keeper, Tau upTo, long nowMs) {
-        return at(keeper).send(keeper, entries, safe, Tau.min(upTo, entries.last()), nowMs);
+        return at(keeper)
+                .send(
+                        (stamp, encrypted) -> forwarding.deposit(keeper, stamp, encrypted),
+                        entries,
+                        safe,
+                        Tau.min(upTo, entries.last()),
+                        nowMs);
     }
 
     void sendRefills(long nowMs) {

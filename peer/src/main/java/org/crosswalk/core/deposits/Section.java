@@ -6,19 +6,21 @@ import org.crosswalk.store.Encoder;
 /** What two neighbours say to each other of deposits. */
 @SuppressWarnings("EnumOrdinal") // Its order is part of the format.
 enum Section {
-    /** A stamp and its encrypted entry, to keep. */
+    /** A stamp and its encrypted entry, to keep and to confirm. It is empty if it has crossed this connection already. */
     DEPOSIT,
+    /** The same, ahead of a message that names it. It is not confirmed. */
+    FORWARD,
     /** A stamp: all of its origin's deposits up to it are on disk. */
     KEPT,
     /** Two stamps: the sender can reach nobody else, so pass on its entries between those. */
     PASS,
     /** A stamp: all up to it is passed on, or there is nobody to pass it to. */
     PASSED,
-    /** The sender recovers, and has room for a page of what it has left here. */
+    /** An origin, and the sender's distance from it: the sender recovers, and has room for a page of that log. */
     ASK,
     /** A stamp and its encrypted entry, given back. */
     RETURN,
-    /** Ends a page: how much has been given back, and whether the sender has lost its disk too. */
+    /** Ends a page: its origin, whether that is all, and whether the sender has lost its disk too. */
     RETURNED;
 
     /** A turn adds no more deposits to a frame of this size. */

@@ -15,6 +15,7 @@ import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.recovery.FormerNeighbours;
 import org.crosswalk.core.recovery.Layers;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.recovery.Recovery;
@@ -80,8 +81,10 @@ final class Core {
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);
         jobs = new Jobs(this);
+        Layers layers = new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds);
         recovery = new Recovery(
-                new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds),
+                layers,
+                new FormerNeighbours(layers, store, identity.released()),
                 clock,
                 new RepairWorker(this),
                 legacy.apply(plan, batch));

@@ -53,8 +53,9 @@ final class Inbound implements Delivery.Taker {
             change.at(change.landing(core.plan), link.eventFeed(), change.edit);
             core.meta.clock = Math.max(core.meta.clock, change.tau.clock());
         }
-        core.recovery.take(link, message);
-        taken.add(new Taken(link, message, debt));
+        if (core.recovery.take(link, message)) {
+            taken.add(new Taken(link, message, debt));
+        }
     }
 
     @Override

@@ -165,7 +165,6 @@ public final class ThirdEngine implements Engine {
         mustSync |= readInputs(timeMs, wallMs);
         core.meta.isOffline = isOffline;
 
-        isBusy = core.inbound.work();
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
@@ -190,21 +189,31 @@ public final class ThirdEngine implements Engine {
                 nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - timeMs, 0, 60_000)));
     }
 
-    /** Returns whether it has found itself to be an old copy, and started over. */
+    /** Takes frames and messages. Returns whether it has found itself to be an old copy, and started over. */
     private boolean readInputs(long timeMs, long wallMs) {
         boolean hasStartedOver = false;
         while (!inputs.isEmpty()) {
             inputs.remove().run();
             if (core.delivery.isOldCopy() || (core.isRestored && core.delivery.hasMetNeighbour())) {
-                long clock = core.meta.clock;
-                open(true);
-                core.meta.clock = clock;
-                hasStartedOver |= begin(timeMs, wallMs);
-                inputs.clear();
-                connections.forEach(core.delivery::connected);
+                hasStartedOver = true;
+                startOver(timeMs, wallMs);
             }
         }
+        isBusy = core.inbound.work();
+        if (core.recovery.mustStartOver()) {
+            hasStartedOver = true;
+            startOver(timeMs, wallMs);
+        }
         return hasStartedOver;
+    }
+
+    private void startOver(long timeMs, long wallMs) {
+        long clock = core.meta.clock;
+        open(true);
+        core.meta.clock = clock;
+        begin(timeMs, wallMs);
+        inputs.clear();
+        connections.forEach(core.delivery::connected);
     }
 
     /** A large transaction has a turn to itself, so that the answers to those before it do not wait for it. */

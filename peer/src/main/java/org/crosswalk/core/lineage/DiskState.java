@@ -1,7 +1,6 @@
 package org.crosswalk.core.lineage;
 
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 

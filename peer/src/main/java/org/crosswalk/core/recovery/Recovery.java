@@ -57,6 +57,7 @@ public final class Recovery {
     private final Layers layers;
     private final Meta meta;
     private final Delivery delivery;
+    private final FormerNeighbours formers;
     private final StampClock clock;
     private final Worker worker;
     private final Legacy legacy;
@@ -76,7 +77,8 @@ public final class Recovery {
     private int speakingTable;
     private @Nullable Key lastSpeaker;
 
-    public Recovery(Layers layers, StampClock clock, Worker worker, Legacy legacy) {
+    public Recovery(Layers layers, FormerNeighbours formers, StampClock clock, Worker worker, Legacy legacy) {
+        this.formers = formers;
         this.layers = layers;
         this.clock = clock;
         this.worker = worker;
@@ -86,7 +88,7 @@ public final class Recovery {
         standIns = legacy.standIns();
         if (legacy.isWholeStore()) {
             delivery.deposits.noteThatAllIsKept();
-            delivery.links.stream().filter(Link::isLaptop).forEach(Link::standInFor);
+            delivery.links.stream().filter(Link::isLaptop).forEach(Link::doNotAwait);
         }
         requests = new RepeatedRequests(layers.plan(), layers.batch());
         log = new LogReader(layers.plan(), layers.batch(), meta);
@@ -122,7 +124,7 @@ public final class Recovery {
         return switch (phase) {
             case COLLECTING, STANDING_IN, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
             case GATHERING -> !supplies.hasAllFrom(link) || !isListed(link);
-            case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link);
+            case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link) || delivery.deposits.awaitsLogFrom(link);
             case READY -> false;
         };
     }
@@ -144,8 +146,11 @@ public final class Recovery {
         return link.isRecovering() ? Set.of() : openWaves.possibleCauses(changes);
     }
 
-    /** For each message, before its changes are applied. */
-    public void take(Link link, Message message) {
+    /** For each message, before its changes are applied. Returns false if they must not be, since the peer has to start over. */
+    public boolean take(Link link, Message message) {
+        if (!formers.check(link, message)) {
+            return false;
+        }
         if (phase != Phase.READY) {
             openWaves.note(link, message, supplies.hasSomeFrom(link));
         }
@@ -158,6 +163,12 @@ public final class Recovery {
             case RepairNote.Leftovers note -> differences.ofNeighbour(link.peer).add(note.counts());
             case null -> {}
         }
+        return true;
+    }
+
+    /** Whether something has turned up that this life has gone on without. */
+    public boolean mustStartOver() {
+        return formers.mustStartOver();
     }
 
     /** A later one is of a neighbour that has restarted, or has lost its own disk. It may list what this life has said. */
@@ -217,6 +228,7 @@ public final class Recovery {
 
     /** Does a slice, if it can. Returns whether it has. */
     public boolean work() {
+        formers.endChecks();
         if (worker.hasJobs()) {
             return false;
         }
@@ -316,13 +328,16 @@ public final class Recovery {
         meta.forgottenSteps = meta.lastStep = 1;
         meta.series += 2;
         delivery.outboxes.finish(root);
-        delivery.links.forEach(link -> delivery.outboxes.send(
-                link,
-                root,
-                Message.REPAIR | Message.SWEEP,
-                meta.repair,
-                withLeftovers.contains(link) ? causesOfLeftovers : Set.of(),
-                List.of()));
+        delivery.links.stream()
+                .filter(link -> !formers.isUnchecked(link))
+                .forEach(link -> delivery.outboxes.send(
+                        link,
+                        root,
+                        Message.REPAIR | Message.SWEEP,
+                        meta.repair,
+                        withLeftovers.contains(link) ? causesOfLeftovers : Set.of(),
+                        List.of()));
         delivery.recovered();
+        formers.recovered();
     }
 }

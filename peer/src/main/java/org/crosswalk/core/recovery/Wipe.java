@@ -18,6 +18,7 @@ public final class Wipe {
             Space.ID_BLOCK,
             Space.DEPOSIT,
             Space.LOSS,
+            Space.FORMER_NEIGHBOUR,
             Space.REPEAT,
             Space.DEFINITION,
             Space.OLD_PAGE,

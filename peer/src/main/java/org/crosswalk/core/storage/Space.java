@@ -10,6 +10,8 @@ public enum Space {
     REQUEST('q'),
     ID_BLOCK('B'),
     DEPOSIT('n'),
+    FORWARDED('>'),
+    FORMER_NEIGHBOUR('<'),
     LOSS('E'),
     REPEAT('Q'),
     RUN('N'),

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.deposits.OldDeposits;
+import org.crosswalk.core.lineage.Version;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.picture.PictureState.Source;
@@ -17,7 +18,6 @@ import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
-import org.crosswalk.recovery.Version;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
@@ -99,9 +99,7 @@ public final class Conversion {
     /** It stays in the old cipher, which only its origin can open. A peer that the definition no longer has cannot ask for it. */
     private void keep(OldStore.Deposit deposit) {
         if (peers.get(deposit.stamp().origin()) instanceof String origin) {
-            int giver = plan.peer(peers.getOrDefault(deposit.giver(), origin));
-            OldDeposits.keepFor(
-                    giver, Tau.stamp(deposit.stamp().clock(), plan.peer(origin)), deposit.encrypted(), batch);
+            OldDeposits.keepFor(Tau.stamp(deposit.stamp().clock(), plan.peer(origin)), deposit.encrypted(), batch);
         }
     }
 

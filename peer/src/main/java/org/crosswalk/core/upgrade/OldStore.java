@@ -3,7 +3,7 @@ package org.crosswalk.core.upgrade;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.core.deposits.OldDeposits;
-import org.crosswalk.recovery.Version;
+import org.crosswalk.core.lineage.Version;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;

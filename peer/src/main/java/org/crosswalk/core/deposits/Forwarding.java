@@ -1,0 +1,114 @@
+package org.crosswalk.core.deposits;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+
+/** Sends a transaction's entry ahead of the first message that names it, so that a campus with a part of it can give all of it back. */
+final class Forwarding {
+    /** What is known of an entry that has crossed a connection, either way. */
+    private enum Crossing {
+        UNRECORDED,
+        /** The store has the message with which the neighbour is sure to have it. */
+        RECORDED
+    }
+
+    private static final int MOST_REMEMBERED = 256;
+
+    private final int self;
+    private final Batch batch;
+    private final OwnLog log;
+    private final KeptEntries kept;
+    /** By neighbour: the latest entries that have crossed its connection. */
+    private final List<SequencedMap<Tau, Crossing>> crossings = new ArrayList<>();
+
+    Forwarding(int self, Batch batch, List<? extends Neighbour> neighbours, OwnLog log, KeptEntries kept) {
+        this.self = self;
+        this.batch = batch;
+        this.log = log;
+        this.kept = kept;
+        neighbours.forEach(_ -> crossings.add(new LinkedHashMap<>()));
+    }
+
+    /**
+     * Returns whether the message with this number may follow. A laptop gets no entries: a few rows of each large import would cost it all
+     * of them, on a line that may be slow.
+     */
+    boolean sendAhead(Neighbour neighbour, long message, List<Tau> named) {
+        if (neighbour.isLaptop()) {
+            return true;
+        }
+        SequencedMap<Tau, Crossing> crossed = crossings.get(neighbour.index());
+        for (Tau stamp : named) {
+            if (stamp.origin() == neighbour.peer()) {
+                continue;
+            }
+            Crossing crossing = crossed.get(stamp);
+            if (crossing != Crossing.RECORDED && !hasGoneBefore(neighbour, stamp, message)) {
+                if (crossing == null && neighbour.room() == 0) {
+                    return false;
+                }
+                if (crossing == null && !send(neighbour, stamp)) {
+                    continue;
+                }
+                batch.put(key(neighbour, stamp), new Encoder().number(message));
+            }
+            crossed.putLast(stamp, Crossing.RECORDED);
+        }
+        while (crossed.size() > MOST_REMEMBERED) {
+            crossed.pollFirstEntry();
+        }
+        return true;
+    }
+
+    private static Encoder key(Neighbour neighbour, Tau stamp) {
+        return Space.FORWARDED.key().tau(stamp).number(neighbour.index());
+    }
+
+    /** Whoever takes a message has all that went ahead of the earlier ones. One that is sent again has its entries sent again. */
+    private boolean hasGoneBefore(Neighbour neighbour, Tau stamp, long message) {
+        long first = batch.get(key(neighbour, stamp)) instanceof byte[] record ? new Decoder(record).number() : 0;
+        return first > neighbour.lastLostMessage() && first < message;
+    }
+
+    /** Returns whether there is such an entry. A repair has none. */
+    private boolean send(Neighbour neighbour, Tau stamp) {
+        byte[] encrypted = stamp.origin() == self ? log.encrypted(stamp) : kept.get(stamp);
+        if (encrypted != null) {
+            Section.FORWARD.sayTo(neighbour).tau(stamp).bytes(encrypted);
+        }
+        return encrypted != null;
+    }
+
+    /** Asks a keeper to confirm an entry. It goes without its bytes if it has just crossed the connection. */
+    void deposit(Neighbour keeper, Tau stamp, byte[] encrypted) {
+        Section.DEPOSIT.sayTo(keeper).tau(stamp).bytes(noteCrossing(keeper, stamp) ? encrypted : Batch.NOTHING);
+    }
+
+    void take(Neighbour giver, Tau stamp, byte[] encrypted) {
+        if (encrypted.length > 0) {
+            noteCrossing(giver, stamp);
+            kept.put(stamp, encrypted);
+        }
+    }
+
+    /** Returns whether that is news. Nothing is forgotten while a message that names more than are remembered waits for room. */
+    private boolean noteCrossing(Neighbour neighbour, Tau stamp) {
+        SequencedMap<Tau, Crossing> crossed = crossings.get(neighbour.index());
+        boolean isNew = crossed.putIfAbsent(stamp, Crossing.UNRECORDED) == null;
+        if (isNew && crossed.size() == MOST_REMEMBERED + 1) {
+            crossed.pollFirstEntry();
+        }
+        return isNew;
+    }
+
+    void disconnected(Neighbour neighbour) {
+        crossings.get(neighbour.index()).clear();
+    }
+}
