@@ -19,6 +19,8 @@ public enum Space {
     DEFINITION('D'),
     OLD_PAGE('Y'),
     PICTURE('Z'),
+    ALIAS('='),
+    OLD_EVENT('~'),
     ROW('r'),
     ARCHIVE('z'),
     INDEX('i'),

@@ -24,15 +24,19 @@ record OldLog(Plan plan, Batch batch) {
         if (!isAnyMissing[0]) {
             return;
         }
-        Translator translator = new Translator(plan);
+        Chunks.clear(batch, Space.OLD_EVENT.key());
+        Translator translator = new Translator(plan, batch);
         Chunks.forEach(batch, Space.OLD_PAGE.key(), (_, record) -> {
             OldDeposits.Page stored = OldDeposits.Page.read(record);
-            if (stored.clock() != CLOCK_OF_DEFAULTS) {
+            if (stored.clock() == CLOCK_OF_DEFAULTS) {
+                translator.takeDefaults(stored.bytes());
+            } else {
                 OldPage page =
                         stored.isOfFormatFour() ? FormatFour.read(stored.bytes()) : FormatSix.read(stored.bytes());
                 Translator.Translated translated = translator.next(page);
                 LogWriter.putIfAbsent(batch, translated.stamp(), translated.changes(), page.memo());
             }
         });
+        Chunks.clear(batch, Space.OLD_EVENT.key());
     }
 }

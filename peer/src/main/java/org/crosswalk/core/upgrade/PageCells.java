@@ -12,14 +12,17 @@ import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.upgrade.OldPage.Write;
 import org.crosswalk.core.upgrade.OwnEvents.Item;
+import org.crosswalk.network.FirstDefaults;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the values of one old page. Its markers say what each has replaced. */
 final class PageCells {
     private record Column(int table, int column) {}
 
     private final Plan plan;
+    private final FirstDefaults defaults;
     private final OldOrigins origins;
     private final OwnEvents events;
     private final OldPage page;
@@ -28,8 +31,9 @@ final class PageCells {
     /** A marker without a value beside it is in another spelling of a row that the page edits. The log does not say of which. */
     private final Map<Column, Tau> loneMarkers = new HashMap<>();
 
-    PageCells(Plan plan, OldOrigins origins, OwnEvents events, OldPage page) {
+    PageCells(Plan plan, FirstDefaults defaults, OldOrigins origins, OwnEvents events, OldPage page) {
         this.plan = plan;
+        this.defaults = defaults;
         this.origins = origins;
         this.events = events;
         this.page = page;
@@ -50,13 +54,14 @@ final class PageCells {
         return marker.reference().origin() == page.stamp().origin();
     }
 
-    /** An insert logged nothing for a NULL. A default is kept only if the column has another now. */
+    /** An insert logged nothing for a NULL. A column that was added after it has the default that it came with. */
     Cell[] of(Item item, Write write, Cell.Verb verb) {
         Rel rel = item.rel();
         Cell[] cells = new Cell[rel.width];
-        int inserted = verb == Cell.Verb.INSERT ? requireNonNull(page.widths().get(write.table())) : 0;
-        for (int column = 0; column < inserted; column++) {
-            if (rel.keyPlace[column] < 0) {
+        for (int column = 0; verb == Cell.Verb.INSERT && column < rel.width; column++) {
+            if (column >= requireNonNull(page.widths().get(write.table()))) {
+                cells[column] = ofDefault(rel, column, defaults.of(plan.peers.get(plan.self), rel.table, column));
+            } else if (rel.keyPlace[column] < 0) {
                 cells[column] = cell(Value.NULL, verb, rel.place(column), Tau.NONE);
             }
         }
@@ -65,12 +70,18 @@ final class PageCells {
             if (!entry.isOfRow() && entry.setsCell()) {
                 cells[column] = cell(entry.value(), verb, rel.place(column), saw(item, write, entry));
             } else if (entry.kind() == OldEntry.Kind.DEFAULT) {
-                cells[column] = entry.value().equals(rel.firstDefault(column))
-                        ? null
-                        : cell(entry.value(), verb, rel.place(column), Tau.NONE).with(entry.value(), Cell.Kind.DEFAULT);
+                cells[column] = ofDefault(rel, column, entry.value());
             }
         }
         return cells;
+    }
+
+    /** A default is logged only if the column has another now. */
+    private @Nullable Cell ofDefault(Rel rel, int column, Value value) {
+        return value.equals(rel.firstDefault(column))
+                ? null
+                : cell(value, Cell.Verb.INSERT, rel.place(column), Tau.NONE)
+                        .with(value, value.isReal() ? Cell.Kind.DEFAULT : Cell.Kind.NULL);
     }
 
     /** The age up to which a value replaces those of others. A NULL also goes on hiding what earlier own values did. */
@@ -82,7 +93,7 @@ final class PageCells {
         Tau marked = origins.latest(
                 write, marker -> marker.ends() && marker.column() == column && (value.clears() || !isOwn(marker)));
         Tau earlier = value.clears()
-                ? events.lastEdit(item, column)
+                ? events.last(item, column)
                         .map(edit -> edit.body().cells()[column].saw())
                         .orElse(Tau.NONE)
                 : Tau.NONE;

@@ -1,11 +1,10 @@
 package org.crosswalk.core.upgrade;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
@@ -17,10 +16,14 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.upgrade.OldPage.Write;
 import org.crosswalk.core.upgrade.OwnEvents.Event;
 import org.crosswalk.core.upgrade.OwnEvents.Item;
 import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.network.FirstDefaults;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
@@ -31,13 +34,13 @@ final class Translator {
     private final Plan plan;
     private final OldOrigins origins;
     private final Map<Integer, Rel> tables = new HashMap<>();
-    private final OwnEvents events = new OwnEvents();
+    private final OwnEvents events;
+    private FirstDefaults defaults = FirstDefaults.NONE;
 
-    /** The own rows whose keys are looked up on replay. */
-    private final Set<Item> lookedUp = new HashSet<>();
-
-    Translator(Plan plan) {
+    /** It keeps notes in {@link Space#OLD_EVENT}, which must be empty. The caller clears them afterwards. */
+    Translator(Plan plan, Batch batch) {
         this.plan = plan;
+        events = new OwnEvents(batch);
         origins = new OldOrigins(
                 plan.peers.subList(0, plan.network.editions().getFirst().peers().size()));
         String self = plan.peers.get(plan.self);
@@ -47,9 +50,16 @@ final class Translator {
         tables.put(Write.FILLS, plan.bindings);
     }
 
+    /** Takes the page, before all others, that has the defaults which added columns came with. */
+    void takeDefaults(byte[] page) {
+        Decoder in = new Decoder(page);
+        OldStamp.read(in);
+        defaults = new FirstDefaults(ImmutableMap.copyOf(in.list(() -> Map.entry(in.text(), in.value()))));
+    }
+
     Translated next(OldPage page) {
         Tau stamp = origins.stamp(page.stamp());
-        PageCells cells = new PageCells(plan, origins, events, page);
+        PageCells cells = new PageCells(plan, defaults, origins, events, page);
         List<Change> changes = new ArrayList<>();
         for (int edit = 0; edit < page.writes().size(); edit++) {
             new WriteTranslator(page, edit, cells, changes).translate();
@@ -101,7 +111,7 @@ final class Translator {
 
         private void insert() {
             Tau birth = stamp.inRound(edit);
-            events.name(page.rowOf(edit), birth);
+            events.name(item, page.rowOf(edit), birth);
             Cell exists = cells.cell(
                     new Value.Bool(true), Cell.Verb.INSERT, item.rel().place(item.rel().key[0]), Tau.NONE);
             log(
@@ -160,20 +170,16 @@ final class Translator {
 
         /** The own values that the undone ones had replaced are logged again. */
         private void undo(Tau target) {
-            for (Event undone : events.remove(item, target)) {
-                send(new Event(target, State.UNDO, bare(undone.body().birth(), target, 0), undone.seen()));
-                IntStream.range(0, undone.kind() == State.EDIT ? item.rel().width : 0)
-                        .filter(column -> undone.body().cell(column) != null)
-                        .forEach(this::restore);
-            }
-        }
-
-        private void restore(int column) {
-            events.lastEdit(item, column).ifPresent(earlier -> {
-                Mark value =
-                        new Mark(earlier.body().birth(), column, earlier.body().cells()[column]);
-                send(new Event(earlier.stamp(), State.EDIT, value.asClaim(item.rel().width, Tau.NONE), earlier.seen()));
-            });
+            List<Event> undone = events.remove(item, target);
+            undone.stream()
+                    .map(event ->
+                            new Event(target, State.UNDO, bare(event.body().birth(), target, 0), event.seen()))
+                    .distinct()
+                    .forEach(this::send);
+            IntStream.range(0, item.rel().width)
+                    .filter(column ->
+                            undone.stream().anyMatch(event -> event.body().cell(column) != null))
+                    .forEach(column -> events.last(item, column).ifPresent(this::send));
         }
 
         private static Claim bare(Tau birth, Tau latest, int flags) {
@@ -192,12 +198,12 @@ final class Translator {
             if (event.kind() == State.START
                     && IntStream.range(0, rel.key.length)
                             .anyMatch(i -> needsLookUp(rel.key[i], item.key().get(i)))) {
-                lookedUp.add(item);
+                events.noteLookUp(item);
             }
             Tau birth = event.body().birth();
             if (birth.isSome()
                     && !rel.isBindings
-                    && !lookedUp.contains(item)
+                    && !events.isLookedUp(item)
                     && !needsLookUp(event.body().cells())) {
                 changes.add(Change.own(rel, item.key(), stamp, event.kind(), event.body(), edit));
                 return;
