@@ -162,6 +162,7 @@ public final class Undoing {
             rows.reach(row, target);
             Tau later = row.events.stream()
                     .filter(event -> event.source == State.OWN
+                            && event.tau.origin() == plan.self
                             && event.tau.txn().isAfter(target)
                             && overlaps(event, change)
                             && !isUndone(row, event.tau.txn())

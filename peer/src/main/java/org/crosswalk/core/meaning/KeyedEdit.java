@@ -77,11 +77,50 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
         parts.forEach(part -> send(
                 speaker,
+                rel,
                 part.key(),
                 kind,
-                new Claim(part.life().birth, null, List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells)));
+                new Claim(part.life().birth, null, List.of(), latest(part), 0, body.flags(), Tau.NONE, cells)));
+        parts.forEach(part -> keepFoundIds(speaker, then, part));
         if (parts.isEmpty()) {
-            send(speaker, spelled, kind, body.withCells(cells));
+            send(speaker, rel, spelled, kind, body.withCells(cells));
+        }
+    }
+
+    /** Readers know a row by another birth while its first insert is held. An update is then for the row of its own time. */
+    private Tau latest(Image.Piece part) {
+        return kind == State.EDIT && part.life().isLive() ? asOf : body.latest();
+    }
+
+    /** An edited row is no longer bound by a key. So the value that a key had shown its placeholder to be is filled in as well. */
+    private void keepFoundIds(Speaker speaker, Tables then, Image.Piece part) {
+        for (int i = 0; kind == State.EDIT && !rel.isBindings && i < key.size(); i++) {
+            Value id = part.key().get(i);
+            if (!rel.isReference[rel.key[i]]
+                    && Unknown.isNameless(id)
+                    && then.binding.isFound(id)
+                    && then.binding.resolve(id).isReal()) {
+                Tau stamp = speaker.txn;
+                Rel bindings = speaker.plan.bindings;
+                Cell fill = new Cell(
+                        then.binding.resolve(id),
+                        Cell.Kind.ENTERED,
+                        Cell.Verb.CORRECTION,
+                        stamp,
+                        stamp,
+                        Stamps.of(stamp),
+                        Stamps.of(stamp),
+                        speaker.plan.atlas.taint(stamp.origin()),
+                        Route.of(bindings.place(Binding.OFFER)),
+                        Tau.NONE,
+                        null);
+                send(
+                        speaker,
+                        bindings,
+                        Binding.keyOf(id),
+                        State.EDIT,
+                        new Mark(Binding.BIRTH, Binding.OFFER, fill).asClaim(Binding.WIDTH, Tau.NONE));
+            }
         }
     }
 
@@ -161,12 +200,17 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                     .anyMatch(now -> now != null
                             && now.since.equals(speaker.txn)
                             && now.births.get(0).txn().isAfter(asOf))) {
-                send(speaker, key, State.UNDO, new Claim(Tau.NONE, null, List.of(), asOf, 0, 0, Tau.NONE, new Cell[0]));
+                send(
+                        speaker,
+                        rel,
+                        key,
+                        State.UNDO,
+                        new Claim(Tau.NONE, null, List.of(), asOf, 0, 0, Tau.NONE, new Cell[0]));
             }
         }
     }
 
-    private void send(Speaker speaker, List<Value> spelling, int event, Claim claim) {
+    private static void send(Speaker speaker, Rel rel, List<Value> spelling, int event, Claim claim) {
         speaker.erase(new Given(
                 speaker.plan.self,
                 Plan.SCOUT,

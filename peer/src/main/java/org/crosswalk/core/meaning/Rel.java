@@ -266,7 +266,7 @@ public final class Rel {
 
     /** A name that is made from a placeholder changes with its binding. Such rows are also listed under NULL. */
     List<Value> oldNameEntries(State state) {
-        if (!state.txn.isOld() || table.uniques().isEmpty() || !(state.live(this) instanceof Life life)) {
+        if (table.uniques().isEmpty() || !(state.live(this) instanceof Life life) || !life.since.isOld()) {
             return List.of();
         }
         Value[] row = Merge.of(this, List.of(new Image.Piece(List.of(Value.NULL), life)), 1)
