@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.crosswalk.core.aliases.Aliases;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -33,6 +34,8 @@ public final class ChangedRows {
     private final Batch batch;
     private final PictureRows picture;
     private final ThirdEngine core;
+    private final Aliases aliases;
+    private final AliasFinder finder;
     private final Deque<Table> tables;
     /** The core's rows of the first table come first, and then those that only the picture has. */
     private boolean isAtPicture;
@@ -43,6 +46,8 @@ public final class ChangedRows {
         this.batch = batch;
         this.picture = picture;
         this.core = core;
+        aliases = new Aliases(batch);
+        finder = new AliasFinder(peer, aliases, picture, core);
         tables = new ArrayDeque<>(peer.tables().values());
         batch.delete(PictureSpace.ANY_CHANGED.key());
         Chunks.clear(batch, PictureSpace.CHANGED.key());
@@ -65,7 +70,7 @@ public final class ChangedRows {
 
     /** Returns whether all are compared. */
     boolean compareSome() {
-        if (tables.peek() instanceof Table table) {
+        if (finder.findSome() && tables.peek() instanceof Table table) {
             List<Step.Change> page = isAtPicture
                     ? picture.page(table, lastKey, ROWS_OF_A_PAGE)
                     : core.rows(table, lastKey, ROWS_OF_A_PAGE);
@@ -79,7 +84,8 @@ public final class ChangedRows {
         return tables.isEmpty();
     }
 
-    private void noteIfOther(Step.Change now) {
+    private void noteIfOther(Step.Change ofCore) {
+        Step.Change now = aliases.shown(ofCore);
         List<Value> before = picture.get(now.table(), now.key()) instanceof PictureRow row ? row.values() : null;
         if (!Objects.equals(before, now.row())) {
             note(new Difference(now.table(), now.key(), before, now.row()));
@@ -88,9 +94,13 @@ public final class ChangedRows {
 
     /** An old placeholder may still find its row, under another key. */
     private void noteIfGone(Step.Change was) {
-        List<Value> found = core.find(was.table(), was.key());
+        List<Value> found = core.find(was.table(), aliases.meant(was.key()));
         if (found == null
-                || !was.table().key().stream().map(found::get).toList().equals(was.key())) {
+                || !was.table().key().stream()
+                        .map(found::get)
+                        .map(aliases::shown)
+                        .toList()
+                        .equals(was.key())) {
             note(new Difference(was.table(), was.key(), was.row(), null));
         }
     }

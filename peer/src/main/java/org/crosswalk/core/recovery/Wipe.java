@@ -21,6 +21,7 @@ public final class Wipe {
             Space.FORMER_NEIGHBOUR,
             Space.REPEAT,
             Space.DEFINITION,
+            Space.ALIAS,
             Space.OLD_PAGE,
             Space.PICTURE);
 

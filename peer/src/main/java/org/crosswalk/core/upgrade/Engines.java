@@ -3,6 +3,7 @@ package org.crosswalk.core.upgrade;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.crosswalk.core.aliases.AliasEngine;
 import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
@@ -25,7 +26,9 @@ public final class Engines {
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
     public static Engine open(Network network, Identity identity, Store store, Limits limits) {
         Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, Remains::new);
-        return Picture.isIn(store) ? new PictureEngine(network, identity, store, core) : core.get();
+        return Picture.isIn(store)
+                ? new PictureEngine(network, identity, store, core)
+                : AliasEngine.around(core.get(), store);
     }
 
     private static final class Remains implements Legacy {

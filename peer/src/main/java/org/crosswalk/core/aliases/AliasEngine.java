@@ -1,0 +1,321 @@
+package org.crosswalk.core.aliases;
+
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.crosswalk.engine.Conflicts;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Loss;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** An engine whose clients know some placeholders by their aliases. */
+public final class AliasEngine implements Engine {
+    private final Engine core;
+    private final Aliases aliases;
+
+    private AliasEngine(Engine core, Aliases aliases) {
+        this.core = core;
+        this.aliases = aliases;
+    }
+
+    /** The engine itself, if its store has no aliases. */
+    public static Engine around(Engine core, Store store) {
+        Aliases aliases = new Aliases(new Batch(store));
+        return aliases.areAny() ? new AliasEngine(core, aliases) : core;
+    }
+
+    @Override
+    public void submit(long request, @Nullable String id, List<Edit> edits) {
+        core.submit(request, id, meant(id, edits));
+    }
+
+    @Override
+    public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
+        return core.answerTo(id, meant(id, edits));
+    }
+
+    /** A request from before the aliases is remembered as its client sent it. */
+    private List<Edit> meant(@Nullable String id, List<Edit> edits) {
+        return core.answerTo(id, edits).orElse(null) instanceof Outcome.Committed
+                ? edits
+                : edits.stream().map(this::meant).toList();
+    }
+
+    private Edit meant(Edit edit) {
+        return switch (edit) {
+            case Edit.Insert(var table, var cells) -> new Edit.Insert(table, meant(cells));
+            case Edit.Upsert(var table, var cells) -> new Edit.Upsert(table, meant(cells));
+            case Edit.Update(var table, var key, var cells) -> new Edit.Update(table, aliases.meant(key), meant(cells));
+            case Edit.Delete(var table, var key, var isOnlyExpected) ->
+                new Edit.Delete(table, aliases.meant(key), isOnlyExpected);
+            case Edit.Expect(var table, var key, var cells) ->
+                new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells));
+            case Edit.Undo(var transaction, var table, var key) ->
+                new Edit.Undo(transaction, table, aliases.meant(key));
+            case Edit.Arrival _ -> edit;
+        };
+    }
+
+    private Map<Integer, Value> meant(Map<Integer, Value> cells) {
+        return cells.values().stream().anyMatch(Value.Placeholder.class::isInstance)
+                ? new LinkedHashMap<>(Maps.transformValues(cells, aliases::meant))
+                : cells;
+    }
+
+    @Override
+    public Ready turn(long nowMs, long wallMs) {
+        Ready ready = core.turn(nowMs, wallMs);
+        return new Ready(
+                ready.mustSync(),
+                shownSteps(ready.steps()),
+                ready.answers().stream().map(this::shown).toList(),
+                ready.frames(),
+                ready.wakeAtMs());
+    }
+
+    @Override
+    public Status status() {
+        Status of = core.status();
+        return new Status(
+                of.peer(),
+                of.state(),
+                of.waitingFor(),
+                of.definition(),
+                of.behind(),
+                of.ahead(),
+                of.changing(),
+                of.offline(),
+                of.held(),
+                of.placeholders(),
+                shown(of.collisions()),
+                shown(of.orphans()),
+                of.stopped(),
+                of.onOneDisk(),
+                of.lostWith(),
+                of.idle(),
+                of.activity(),
+                of.links());
+    }
+
+    @Override
+    public List<Hold> held(@Nullable String afterCursor, int limit) {
+        return core.held(afterCursor, limit).stream().map(this::shown).toList();
+    }
+
+    @Override
+    public Explanation why(Table table, List<Value> key) {
+        return shown(core.why(table, aliases.meant(key)));
+    }
+
+    @Override
+    public Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers) {
+        return new Shown<>(core.receipt(transaction, carriers), receipt -> receipt.map(this::shown));
+    }
+
+    @Override
+    public Search<Premises> premises(TransactionId transaction, Mapping mapping, List<List<Long>> witnesses) {
+        return new Shown<>(
+                core.premises(transaction, mapping, witnesses),
+                found -> new Premises(
+                        found.mapping(), found.rows().stream().map(this::shown).toList()));
+    }
+
+    @Override
+    public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
+        Conflicts page = core.conflicts(table, afterKey == null ? null : aliases.meant(afterKey));
+        return new Conflicts(
+                page.rows().stream().map(this::shown).toList(),
+                page.searched(),
+                page.next() == null ? null : aliases.shown(page.next()));
+    }
+
+    @Override
+    public Optional<List<Step>> steps(long after, int limit) {
+        return core.steps(after, limit).map(this::shownSteps);
+    }
+
+    @Override
+    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
+        return core.part(step, place)
+                .map(part -> new Step.Part(part.transactions(), shownChanges(part.changes()), part.next()));
+    }
+
+    @Override
+    public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
+        return shownChanges(core.rows(table, afterKey == null ? null : aliases.meant(afterKey), limit));
+    }
+
+    private List<Step> shownSteps(List<Step> steps) {
+        return steps.stream()
+                .map(step -> new Step(
+                        step.number(), step.transactions(), shownChanges(step.changes()), step.changesInParts()))
+                .toList();
+    }
+
+    private List<Step.Change> shownChanges(List<Step.Change> changes) {
+        return changes.stream().map(aliases::shown).toList();
+    }
+
+    private Ready.Answer shown(Ready.Answer answer) {
+        return answer.outcome() instanceof Outcome.Refused(String code, String message)
+                ? new Ready.Answer(answer.request(), new Outcome.Refused(code, aliases.shown(message)))
+                : answer;
+    }
+
+    private Status.Rows shown(Status.Rows some) {
+        return new Status.Rows(
+                some.count(), some.rows().stream().map(aliases::shown).toList());
+    }
+
+    private Hold shown(Hold hold) {
+        return new Hold(
+                hold.transaction(),
+                hold.reason(),
+                aliases.shown(hold.message()),
+                hold.table(),
+                aliases.shown(hold.key()),
+                hold.cursor());
+    }
+
+    private Explanation shown(Explanation of) {
+        return new Explanation(
+                of.table(),
+                aliases.shown(of.key()),
+                of.row() == null ? null : aliases.shown(of.row()),
+                of.existence(),
+                of.cells().stream()
+                        .map(cell -> new Explanation.Cell(
+                                cell.column(),
+                                cell.sources().stream().map(this::shown).toList()))
+                        .toList());
+    }
+
+    private Explanation.Source shown(Explanation.Source source) {
+        return source.withValue(aliases.shown(source.value()));
+    }
+
+    private Loss shown(Loss of) {
+        return new Loss(
+                of.table(),
+                aliases.shown(of.key()),
+                of.column(),
+                shown(of.loser()),
+                of.winner() == null ? null : shown(of.winner()),
+                of.isCollision());
+    }
+
+    private Receipt shown(Receipt of) {
+        return new Receipt(
+                of.state(),
+                of.hold() == null ? null : shown(of.hold()),
+                of.loss() == null ? null : shown(of.loss()),
+                of.isRemoved(),
+                of.deletesRowsOf(),
+                of.acceptsDelete(),
+                of.recipients(),
+                of.isPassing());
+    }
+
+    private record Shown<T>(Search<T> search, UnaryOperator<T> showing) implements Search<T> {
+        @Override
+        public boolean advance() {
+            return search.advance();
+        }
+
+        @Override
+        public T result() {
+            return showing.apply(search.result());
+        }
+    }
+
+    @Override
+    public List<Value> reserveIds(Table table, int column, int count) {
+        return core.reserveIds(table, column, count);
+    }
+
+    @Override
+    public void connected(String neighbour, long connection) {
+        core.connected(neighbour, connection);
+    }
+
+    @Override
+    public void disconnected(String neighbour, long connection) {
+        core.disconnected(neighbour, connection);
+    }
+
+    @Override
+    public boolean receive(String neighbour, long connection, byte[] frame) {
+        return core.receive(neighbour, connection, frame);
+    }
+
+    @Override
+    public void heardBusy(String neighbour, long connection) {
+        core.heardBusy(neighbour, connection);
+    }
+
+    @Override
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        core.noteKeys(revocations, keyOf);
+    }
+
+    @Override
+    public void setOffline(boolean offline) {
+        core.setOffline(offline);
+    }
+
+    @Override
+    public void close() {
+        core.close();
+    }
+
+    @Override
+    public void took(long ms) {
+        core.took(ms);
+    }
+
+    @Override
+    public long stepSeries() {
+        return core.stepSeries();
+    }
+
+    @Override
+    public LongUnaryOperator streamSeries() {
+        return core.streamSeries();
+    }
+
+    @Override
+    public long lastStep() {
+        return core.lastStep();
+    }
+
+    @Override
+    public long clock() {
+        return core.clock();
+    }
+
+    @Override
+    public void forgetSteps(long upTo) {
+        core.forgetSteps(upTo);
+    }
+}
