@@ -35,9 +35,10 @@ public final class UpgradeCommand implements Callable<Integer> {
     private @Nullable Path release;
 
     @Option(
-            names = "--during-faults",
-            description = "Upgrade while some peer is away, instead of while all are connected.")
-    private boolean duringFaults;
+            names = "--when",
+            description =
+                    "AT_REST; AT_ONCE, to edit while the peers repair; or DURING_FAULTS, while some peer is away.")
+    private UpgradePoint.Moment moment = UpgradePoint.Moment.AT_REST;
 
     @Parameters(
             paramLabel = "PATH",
@@ -75,7 +76,7 @@ public final class UpgradeCommand implements Callable<Integer> {
     }
 
     private void judge(Recording recording) throws IOException {
-        for (UpgradeJudge.Result result : new UpgradeJudge(recording).judge(duringFaults)) {
+        for (UpgradeJudge.Result result : new UpgradeJudge(recording).judge(moment)) {
             counts.merge(result.verdict(), 1, Integer::sum);
             if (result.verdict() != Verdict.SAME) {
                 System.out.print(result.verdict() + " " + recording.name() + " at line " + result.line() + "\n"

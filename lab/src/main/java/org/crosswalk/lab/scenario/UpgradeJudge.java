@@ -48,14 +48,13 @@ final class UpgradeJudge {
         network = scenario.virtualNetwork();
     }
 
-    /** @param duringFaults whether to take the points at which some peer is away, instead of the others */
-    List<Result> judge(boolean duringFaults) throws IOException {
+    List<Result> judge(UpgradePoint.Moment moment) throws IOException {
         List<Integer> sentences = UpgradePoint.sentencesOf(scenario.plot());
         List<Recording.Point> points = retype(sentences) ? recording.points() : List.of();
         List<Result> results = new ArrayList<>();
         for (Recording.Point point : points) {
-            if (point.isWhole() != duringFaults) {
-                results.add(judge(point));
+            if (moment.takes(point, scenario.plot().get(point.sentence()))) {
+                results.add(judge(point, moment));
             }
         }
         sentences.stream()
@@ -88,8 +87,8 @@ final class UpgradeJudge {
         }
     }
 
-    private Result judge(Recording.Point point) throws IOException {
-        UpgradePoint playing = new UpgradePoint(scenario, network, point);
+    private Result judge(Recording.Point point, UpgradePoint.Moment moment) throws IOException {
+        UpgradePoint playing = new UpgradePoint(scenario, network, point, moment);
         Verdict verdict;
         String detail = "";
         try {

@@ -25,6 +25,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario that begins with the disks that an old release had before some sentence. */
 final class UpgradePoint {
+    enum Moment {
+        /** All peers are connected, and the scenario goes on once they have come to rest. */
+        AT_REST,
+        /** All are connected, but the next transactions do not wait for them. */
+        AT_ONCE,
+        /** Some peer is away. */
+        DURING_FAULTS;
+
+        boolean takes(Recording.Point point, Sentence next) {
+            return point.isWhole() == (this != DURING_FAULTS) && (this != AT_ONCE || isEdit(next));
+        }
+    }
+
     /** Both releases draw the keys of the network and of its peers from it. */
     static final long SEED = 0;
 
@@ -36,8 +49,10 @@ final class UpgradePoint {
     private final Map<String, List<byte[]>> oldBackups;
     private @Nullable Contents upgraded;
     private int reached;
+    private boolean isHurried;
 
-    UpgradePoint(Scenario scenario, Network network, Recording.Point point) {
+    UpgradePoint(Scenario scenario, Network network, Recording.Point point, Moment moment) {
+        isHurried = moment == Moment.AT_ONCE;
         this.scenario = scenario;
         this.point = point;
         backend = new EngineBackend(network, SEED, history);
@@ -61,6 +76,10 @@ final class UpgradePoint {
         return sentence.head().matches("\\w+ (commits|undoes)\\b.*");
     }
 
+    private static boolean isEdit(Sentence sentence) {
+        return sentence.head().matches("\\w+ commits\\b.*");
+    }
+
     private static boolean isFault(Sentence sentence) {
         return sentence.head().startsWith("the line ")
                 || Arrays.stream(Backend.Event.values())
@@ -72,7 +91,7 @@ final class UpgradePoint {
         return head.matches() ? Sentence.names(head.group(1)) : List.of();
     }
 
-    /** What the network held once it had come to rest after the upgrade, if it got that far. */
+    /** What the network held when the scenario went on, if it got that far. */
     @Nullable
     Contents upgraded() {
         return upgraded;
@@ -96,6 +115,10 @@ final class UpgradePoint {
             if (i == point.sentence()) {
                 recall(plot.subList(0, i));
                 upgrade();
+            }
+            if (isHurried && !isEdit(sentence)) {
+                isHurried = false;
+                backend.cluster().runUntilQuiet();
             }
             return !restoresOldBackups(sentence) && !isOfSteps.test(sentence);
         });
@@ -139,7 +162,9 @@ final class UpgradePoint {
         });
         backend.befall(point.up().stream().sorted().toList(), Backend.Event.START);
         backend.befall(point.frozen().stream().sorted().toList(), Backend.Event.FREEZE);
-        cluster.runUntilQuiet();
+        if (!isHurried) {
+            cluster.runUntilQuiet();
+        }
         upgraded = Contents.of(backend);
     }
 

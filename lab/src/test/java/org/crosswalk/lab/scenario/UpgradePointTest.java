@@ -18,7 +18,7 @@ class UpgradePointTest {
     @ParameterizedTest
     @MethodSource("recordings")
     void anUpgradeAtAnyLineChangesNothing(Path file) throws IOException {
-        assertThat(new UpgradeJudge(Recording.read(file)).judge(false))
+        assertThat(new UpgradeJudge(Recording.read(file)).judge(UpgradePoint.Moment.AT_REST))
                 .isNotEmpty()
                 .allMatch(result -> result.verdict() == Verdict.SAME);
     }
