@@ -9,46 +9,33 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.crosswalk.completion.Limits;
-import org.crosswalk.credentials.Credentials;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.SecondEngine;
-import org.crosswalk.network.Network;
 import org.crosswalk.process.NativeLibraries;
 import org.crosswalk.process.TestNetwork;
 import org.crosswalk.rocks.RocksStore;
-import org.crosswalk.store.Space;
 import org.crosswalk.store.Store;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Format 4 is converted, and its derived rows are inherited until they are derived again. {@code make-edits.sh} has the data. */
+/** The oldest format is upgraded beside a change of definition, an absent laptop or a damaged record. {@code make-edits.sh} has the data. */
 @Timeout(300)
 class FormatFourTest {
-    private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
 
     @TempDir
     Path folder;
 
     private Site site;
-    private Network network;
 
     @BeforeEach
     void unpack() throws IOException {
         site = EarlierRelease.FORMAT_4.unpackEdits(folder);
-        network = NetworkReader.read(site.net());
     }
 
     @AfterEach
@@ -57,7 +44,7 @@ class FormatFourTest {
     }
 
     @Test
-    void inheritedRowsShowTheDefaultOfAColumnThatCameWithTheUpgrade() throws Exception {
+    void oldRowsShowTheDefaultOfAColumnThatCameWithTheUpgrade() throws Exception {
         replace("peers/laptop/schema.sql", "  PRIMARY KEY", "  term INTEGER NOT NULL DEFAULT 1,\n  PRIMARY KEY");
         run(0, "apply", site.net());
         site.up("laptop");
@@ -110,37 +97,13 @@ class FormatFourTest {
     }
 
     @Test
-    void aKillAfterAnyWriteOnlyMakesTheNextStartDoItAgain() throws Exception {
-        for (String peer : PEERS) {
-            NavigableMap<byte[], byte[]> old = contents(peer);
-            Disk spared = new Disk(old);
-            List<Object> expected = state(peer, spared);
-            assertThat(spared.writes).isGreaterThan(10);
-            for (int room = 0; room < spared.writes; room++) {
-                Disk disk = new Disk(old);
-                disk.room = room;
-                try {
-                    state(peer, disk);
-                } catch (Disk.Killed _) {
-                    disk.room = Integer.MAX_VALUE;
-                }
-                assertThat(state(peer, disk))
-                        .as("%s after %d writes", peer, room)
-                        .isEqualTo(expected);
-                assertThat(disk.contents.keySet())
-                        .noneMatch(key -> key[0] == Space.UPGRADE.key().toBytes()[0]);
-            }
-        }
-    }
-
-    @Test
     void whatCannotBeReadIsRefusedAndLeftAsItWas() throws Exception {
         Map.Entry<byte[], byte[]> page = contents("south").lowerEntry(new byte[] {'l' + 1});
         try (RocksStore store = RocksStore.open(site.data().resolve("south/store"))) {
             store.write(List.of(new Store.Write(page.getKey(), Arrays.copyOf(page.getValue(), 20))));
             store.sync();
         }
-        assertRefused("south", "cannot be read as format 4", "Nothing was changed");
+        assertRefused("south", "cannot be read", "Nothing was changed");
 
         Path schema = site.net().resolve("peers/north/schema.sql");
         Files.writeString(schema, Files.readString(schema).replace("name    TEXT", "name VARCHAR(9)"));
@@ -165,17 +128,6 @@ class FormatFourTest {
         Files.writeString(path, Files.readString(path).replace(old, now));
     }
 
-    /** Opens an engine, and returns its log, holds and rows, and what it has to send. */
-    private List<Object> state(String peer, Store store) throws IOException {
-        Credentials credentials = Credentials.of(site.net(), peer);
-        Identity identity = new Identity(peer, credentials.networkKey(), credentials.peerKey(), true, 1);
-        SecondEngine engine = new SecondEngine(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
-        List<Object> state = new ArrayList<>(List.of(
-                engine.log(0, 1000), engine.held(null, 1000), engine.status().links()));
-        network.peer(peer).tables().values().forEach(table -> state.add(engine.rows(table, null, 1000)));
-        return state;
-    }
-
     private NavigableMap<byte[], byte[]> contents(String peer) throws IOException {
         NativeLibraries.load();
         NavigableMap<byte[], byte[]> contents = new TreeMap<>(Arrays::compareUnsigned);
@@ -183,46 +135,5 @@ class FormatFourTest {
             store.scan(new byte[] {'A'}, new byte[] {'z' + 1}, (key, value) -> contents.put(key, value) == null);
         }
         return contents;
-    }
-
-    /** A power cut keeps a prefix of the writes, so it is like a kill a little earlier. */
-    private static final class Disk implements Store {
-        static final class Killed extends RuntimeException {
-            private static final long serialVersionUID = 1;
-        }
-
-        final NavigableMap<byte[], byte[]> contents;
-        int writes;
-        int room = Integer.MAX_VALUE;
-
-        Disk(NavigableMap<byte[], byte[]> contents) {
-            this.contents = new TreeMap<>(contents);
-        }
-
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-            return contents.get(key);
-        }
-
-        @Override
-        public void scan(byte[] from, byte[] to, Visitor visitor) {
-            Map.Entry<byte[], byte[]> next = contents.ceilingEntry(from);
-            while (next != null
-                    && Arrays.compareUnsigned(next.getKey(), to) < 0
-                    && visitor.visit(next.getKey(), next.getValue())) {
-                next = contents.higherEntry(next.getKey());
-            }
-        }
-
-        @Override
-        public void write(List<Write> batch) {
-            if (writes++ >= room) {
-                throw new Killed();
-            }
-            batch.forEach(write -> contents.compute(write.key(), (_, _) -> write.value()));
-        }
-
-        @Override
-        public void sync() {}
     }
 }

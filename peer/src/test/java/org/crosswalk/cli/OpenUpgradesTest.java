@@ -17,7 +17,7 @@ class OpenUpgradesTest {
     Path folder;
 
     @Test
-    @ExpectedToFail("no rule reads a row that was inherited from a peer that is not upgraded")
+    @ExpectedToFail("no mapping reads a peer's old rows, which it shows until all campuses are upgraded")
     void aCorrectionTravelsBetweenUpgradedPeersWhileItsRowsOriginIsNot() throws IOException {
         Site site = EarlierRelease.FORMAT_4.unpackEdits(folder);
         try {

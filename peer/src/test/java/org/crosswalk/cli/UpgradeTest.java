@@ -75,8 +75,7 @@ class UpgradeTest {
         site.settle();
         assertThat(site.rows("south", "SELECT student FROM exam WHERE course = 501 ORDER BY 1"))
                 .isEqualTo("[[1],[2],[4]]");
-        // A recovery inherits nothing, so from south on the laptop's exam is missing until the laptop is back.
-        assertAsNoted("before", List.of("north", "laptop"));
+        assertAsNoted("before", PEERS);
         goOn();
     }
 

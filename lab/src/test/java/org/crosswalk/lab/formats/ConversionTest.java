@@ -1,144 +1,210 @@
 package org.crosswalk.lab.formats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.formats.OldNetwork.commit;
+import static org.crosswalk.lab.formats.OldNetwork.rows;
+import static org.crosswalk.lab.formats.OldNetwork.tryToCommit;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Streams;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.io.StringWriter;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.crosswalk.credentials.Credentials;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.http.Bodies;
-import org.crosswalk.json.ValueJson;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.crosswalk.core.picture.Picture;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.rocks.RocksStore;
-import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
+import org.crosswalk.value.Values;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The data folders that earlier releases wrote, converted for the third core, and then edited further. */
-@Tag("third")
+/** The data folders that earlier releases wrote, upgraded in virtual time. {@code make-edits.sh} tells what was entered. */
 class ConversionTest {
-    private static final ObjectMapper JSON = new ObjectMapper();
-
-    /** All archives come from one script. The earlier releases showed some of its rows wrongly, so this one's tables count. */
-    private static final String LATEST = "6bd11ff6";
+    private static final String LATEST = "0487a0ad";
 
     /** The archives' later.sql. */
     private static final String LATER = """
-            laptop {"op": "update", "table": "grade", "key": {"student": 3, "course": "LAW1"}, "set": {"grade": 3}}
-            laptop {"op": "delete", "table": "grade", "key": {"student": 1, "course": "LAW1"}}
-            south {"op": "delete", "table": "exam", "key": {"student": 1, "course": 502}}
-            south {"op": "update", "table": "thesis", "key": {"id": 3}, "set": {"examiner": 43}}
-            north {"op": "delete", "table": "thesis", "key": {"id": 11}}
-            north {"op": "insert", "table": "exam", "row": {"student": 4, "course": "ART1", "grade": 6}}
+            laptop {'op': 'update', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW1'}, 'set': {'grade': 3}}
+            laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 1, 'course': 'LAW1'}}
+            south {'op': 'delete', 'table': 'exam', 'key': {'student': 1, 'course': 502}}
+            south {'op': 'update', 'table': 'thesis', 'key': {'id': 3}, 'set': {'examiner': 43}}
+            north {'op': 'delete', 'table': 'thesis', 'key': {'id': 11}}
+            north {'op': 'insert', 'table': 'exam', 'row': {'student': 4, 'course': 'ART1', 'grade': 6}}
             """;
 
+    /** The laptop has entered this exam, with a 7. */
+    private static final String REGRADE =
+            "north {'op': 'update', 'table': 'exam', 'key': {'student': 3, 'course': 'LAW2'}, 'set': {'grade': 9}}";
+
     @TempDir
-    private Path folder;
+    static Path folder;
+
+    /** All archives come from one script. The earlier releases showed some of its rows wrongly, so this one's tables count. */
+    private static OldNetwork latest;
+
+    @BeforeAll
+    static void unpack() throws IOException {
+        latest = new OldNetwork(LATEST, folder);
+    }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8910e27", "d496f29", "fc44f179", LATEST})
-    void editsGoOnAndRowsPlaceholdersAndHoldsStay(String release) throws IOException {
-        Path written = unpack(release, "written");
-        Path network = written.resolve("network");
-        byte[] key = Credentials.of(network, "north").networkKey();
-        Cluster cluster = new Cluster(NetworkReader.read(network), 0, key, Timing.USUAL, new Observer() {});
-        for (Host host : cluster.hosts()) {
-            try (RocksStore old = RocksStore.open(written.resolve("data/" + host.name() + "/store"))) {
-                host.upgrade(old);
-            }
-            host.start();
-            host.setOffline(false);
-        }
-        cluster.runUntilQuiet();
-        for (String line : LATER.lines().toList()) {
-            String[] peerAndEdit = line.split(" ", 2);
-            commit(cluster, peerAndEdit[0], peerAndEdit[1]);
-        }
-        JsonNode undoable = JSON.readTree(written.resolve("undoable.json").toFile());
-        commit(cluster, "south", "{\"op\": \"undo\", \"transaction\": " + undoable.get("transaction") + "}");
+    @ValueSource(strings = {"8910e27", "d496f29", "fc44f179", "6bd11ff6", LATEST})
+    void editsGoOnAndRowsPlaceholdersAndHoldsStay(String release, @TempDir Path own) throws IOException {
+        OldNetwork old = new OldNetwork(release, own);
+        Cluster cluster = old.converted(0);
+        connectAll(cluster);
+        commit(cluster, LATER);
+        undo(cluster, old);
 
-        Path latest = unpack(LATEST, "latest");
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
         for (Host host : cluster.hosts()) {
             for (String table : host.tables().peer().tables().keySet()) {
-                String name = host.name() + "." + table;
-                List<JsonNode> rows = rows(host, table);
-                assertThat(nameless(rows))
-                        .as(name)
-                        .containsExactlyInAnyOrderElementsOf(
-                                nameless(recorded(latest, name).get("rows")));
-                assertThat(JSON.createArrayNode().addAll(rows).findValuesAsText("placeholder"))
-                        .as(name)
-                        .containsAll(recorded(written, name).findValuesAsText("placeholder"));
+                String shown = host.tables().rows(table).values().stream()
+                        .flatMap(List::stream)
+                        .map(Values::text)
+                        .collect(Collectors.joining(" "));
+                assertThat(old.noted("after/" + host.name() + "." + table).findValuesAsText("placeholder"))
+                        .allMatch(shown::contains);
             }
             assertThat(host.engine().held(null, 100).stream().map(Hold::transaction))
-                    .hasSameSizeAs(recorded(latest, host.name()).findValuesAsText("transaction"))
-                    .isSubsetOf(recorded(written, host.name()).findValuesAsText("transaction"));
+                    .hasSameSizeAs(latest.noted("after/" + host.name()).findValuesAsText("transaction"))
+                    .isSubsetOf(old.noted("after/" + host.name()).findValuesAsText("transaction"));
         }
     }
 
-    private static List<String> nameless(Iterable<JsonNode> rows) {
-        return Streams.stream(rows)
-                .map(row -> row.toString().replaceAll("\\p{XDigit}{32}", ""))
-                .toList();
+    /** Until each peer has dropped its picture, every few turns one is killed, loses power or fills its disk. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void faultsAtAnyStepLoseNothingThatWasTypedOnThePictures(long seed) throws IOException {
+        Cluster cluster = apart(latest.converted(seed));
+        commit(cluster, LATER);
+        cluster.hosts().forEach(host -> host.setOffline(false));
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int fault = 0;
+                fault < 40 && cluster.hosts().stream().anyMatch(host -> Picture.isIn(host.disk()));
+                fault++) {
+            cluster.runFor(random.nextLong(50 + 40L * fault));
+            Host host = Iterables.get(
+                    cluster.hosts(), random.nextInt(cluster.hosts().size()));
+            switch (random.nextInt(3)) {
+                case 0 -> host.kill();
+                case 1 -> host.cutPower();
+                default -> {
+                    host.disk().setRoom(random.nextInt(10));
+                    cluster.runFor(100);
+                    host.disk().setRoom(Long.MAX_VALUE);
+                }
+            }
+            host.start();
+        }
+        connectAll(cluster);
+        undo(cluster, latest);
+
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+        assertThat(cluster.hosts()).noneMatch(host -> Picture.isIn(host.disk()));
     }
 
-    private static void commit(Cluster cluster, String peer, String edit) {
-        byte[] body = ("{\"edits\": [" + edit + "]}").getBytes(UTF_8);
-        Outcome outcome = cluster.commit(
-                peer, null, Bodies.edits(body, cluster.host(peer).tables().peer()));
-        assertThat(outcome).as(edit).isInstanceOf(Outcome.Committed.class);
+    @Test
+    void aRequestThatWasTypedOnThePictureKeepsItsAnswerAndCanBeUndone() throws IOException {
+        Cluster cluster = apart(latest.converted(0));
+        Outcome.Committed first = (Outcome.Committed) tryToCommit(cluster, "regrade", REGRADE);
+        assertThat(cluster.host("north").engine().status().onOneDisk()).isEqualTo(1);
+        cluster.host("north").cutPower();
+        cluster.startAll();
+        assertThat(tryToCommit(cluster, "regrade", REGRADE)).isEqualTo(first);
+
+        connectAll(cluster);
+        cluster.host("north").wipe();
+        connectAll(cluster);
+        assertThat(tryToCommit(cluster, "regrade", REGRADE)).isEqualTo(first);
+        assertThat(rows(cluster.hosts())).contains("laptop.grade[3, 'LAW2', 9]");
+        commit(cluster, "north {'op': 'undo', 'transaction': '%s'}".formatted(first.transaction()));
+        assertThat(rows(cluster.hosts())).contains("north.exam[3, 'LAW2', 7]", "laptop.grade[3, 'LAW2', 7]");
+    }
+
+    @Test
+    void campusesGoOnWithoutTheLaptopAndTheirCorrectionOfItsRowOutlastsItsReturn() throws IOException {
+        Cluster cluster = latest.converted(0);
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        assertThat(cluster.hosts())
+                .filteredOn(host -> Picture.isIn(host.disk()))
+                .containsExactly(cluster.host("laptop"));
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("before"));
+
+        Network laptopFirst =
+                latest.definitionWith("peers/north/peer.toml", "[trust]", "[trust]\nrank = { laptop = 9 }");
+        cluster.hosts().forEach(host -> host.redefine(laptopFirst));
+        cluster.startAll();
+        commit(cluster, REGRADE);
+        assertThat(rows(cluster.hosts())).contains("west.result[3, 'LAW2', 'A']");
+        connectAll(cluster);
+        assertThat(rows(cluster.hosts())).contains("north.exam[3, 'LAW2', 9]", "laptop.grade[3, 'LAW2', 9]");
+    }
+
+    @Test
+    void whatStoodInForTheLaptopKeepsNothingAliveThatItHasDeleted() throws IOException {
+        Cluster cluster = latest.converted(0);
+        cluster.startAll();
+        commit(cluster, "laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW2'}}");
+        assertThat(rows(cluster.hosts())).contains("north.exam[3, 'LAW2', 7]");
+        connectAll(cluster);
+        assertThat(rows(cluster.hosts())).noneMatch(row -> row.contains("[3, 'LAW2'"));
+    }
+
+    /** Its log was translated with other numbers for the peers and their tables. */
+    @Test
+    void aLaptopThatHadMissedAChangeTakesTheRightDefinitionAfterItsConversion() throws IOException {
+        Cluster cluster = latest.converted(0);
+        Network whole = latest.definition();
+        Network outdated = new Network(
+                new TreeMap<>(Maps.filterKeys(whole.peers(), Set.of("north", "laptop")::contains)),
+                whole.mappings().stream()
+                        .filter(mapping ->
+                                List.of(mapping.source(), mapping.target()).contains("laptop"))
+                        .toList());
+        Cluster away = new Cluster(outdated, 0, cluster.networkKey(), Timing.USUAL, new Observer() {});
+        away.host("laptop").upgrade(latest.disk("laptop"));
+        away.host("laptop").start();
+        Map<Boolean, String> isAtLaptop = LATER.lines()
+                .collect(Collectors.partitioningBy(line -> line.startsWith("laptop"), Collectors.joining("\n")));
+        commit(away, requireNonNull(isAtLaptop.get(true)));
+
+        cluster.host("laptop").restore(away.host("laptop").disk());
+        connectAll(cluster);
+        commit(cluster, requireNonNull(isAtLaptop.get(false)));
+        undo(cluster, latest);
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+    }
+
+    private static Cluster apart(Cluster cluster) {
+        cluster.startAll();
+        cluster.hosts().forEach(host -> host.setOffline(true));
+        return cluster;
+    }
+
+    private static void connectAll(Cluster cluster) {
+        cluster.startAll();
+        cluster.hosts().forEach(host -> host.setOffline(false));
         cluster.runUntilQuiet();
     }
 
-    private static JsonNode recorded(Path archive, String name) throws IOException {
-        return JSON.readTree(archive.resolve("after/" + name + ".json").toFile());
-    }
-
-    private static List<JsonNode> rows(Host host, String table) throws IOException {
-        List<JsonNode> rows = new ArrayList<>();
-        for (List<Value> row : host.tables().rows(table).values()) {
-            StringWriter text = new StringWriter();
-            try (JsonGenerator out = JSON.createGenerator(text)) {
-                out.writeStartArray();
-                for (Value value : row) {
-                    ValueJson.write(out, value);
-                }
-                out.writeEndArray();
-            }
-            rows.add(JSON.readTree(text.toString()));
-        }
-        return rows;
-    }
-
-    private Path unpack(String release, String as) throws IOException {
-        Path zip = Path.of("../peer/src/test/resources/formats", release + "-edits.zip");
-        try (FileSystem files = FileSystems.newFileSystem(zip);
-                Stream<Path> entries = Files.walk(files.getPath("/"))) {
-            for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-                Path copy = folder.resolve(as + entry);
-                Files.createDirectories(copy.getParent());
-                Files.copy(entry, copy);
-            }
-        }
-        return folder.resolve(as);
+    private static void undo(Cluster cluster, OldNetwork old) throws IOException {
+        commit(
+                cluster,
+                "south {'op': 'undo', 'transaction': " + old.noted("undoable").get("transaction") + "}");
     }
 }

@@ -273,11 +273,12 @@ final class OwnEvents {
                 null);
     }
 
-    /** The age of the latest value that has come into a cell from elsewhere. */
-    private static Tau saw(List<Cell> cells) {
+    /** The age of the latest value that has come into a cell from elsewhere. One that stands in for a laptop's has no route. */
+    private Tau saw(List<Cell> cells) {
         Tau latest = Tau.NONE;
         for (Cell cell : cells) {
-            latest = cell.route().size() > 1 ? Tau.max(latest, cell.age()) : latest;
+            boolean isFromElsewhere = cell.route().size() > 1 || cell.author().origin() != plan.self;
+            latest = isFromElsewhere ? Tau.max(latest, cell.age()) : latest;
         }
         return latest;
     }

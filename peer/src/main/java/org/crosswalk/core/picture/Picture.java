@@ -97,6 +97,9 @@ public final class Picture {
     /** Stores it, with the number of the earlier release's transactions that no other peer has. */
     public void finish(long onOneDisk) {
         state.onOneDisk = onOneDisk;
+        Renumbering.note(plan, batch);
+        // Readers take step 0 for empty tables.
+        state.forgottenSteps = state.lastStep = 1;
         state.save(batch);
     }
 

@@ -23,6 +23,10 @@ enum PictureSpace {
     TYPED('t'),
     /** laptop, clock, number: an edit that stands in for what that laptop had given. */
     STAND_IN('l'),
+    /** The first edition and the peers by which the log and the deposits are numbered. */
+    NUMBERS('n'),
+    /** origin, clock: a deposit while peers get other numbers. */
+    DEPOSIT('k'),
     /** number: a step of the picture. */
     STEP('s'),
     /** There if any row differs. It sorts first, so a list that is dropped in part is never taken for the whole. */

@@ -8,6 +8,7 @@ import org.crosswalk.core.engine.ThirdEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.picture.PictureEngine;
+import org.crosswalk.core.picture.Renumbering;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
@@ -26,9 +27,11 @@ public final class Engines {
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
     public static Engine open(Network network, Identity identity, Store store, Limits limits) {
         Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, Remains::new);
-        return Picture.isIn(store)
-                ? new PictureEngine(network, identity, store, core)
-                : AliasEngine.around(core.get(), store);
+        if (!Picture.isIn(store)) {
+            return AliasEngine.around(core.get(), store);
+        }
+        Renumbering.follow(network, identity, store, (plan, batch) -> new Remains(plan, batch).completeLog());
+        return new PictureEngine(network, identity, store, core);
     }
 
     private static final class Remains implements Legacy {
