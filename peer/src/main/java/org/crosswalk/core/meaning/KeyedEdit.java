@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,9 +65,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** Without a row it stays under its key, where a correction is listed as an orphan. */
     private void passOn(Speaker speaker) {
         Tables then = speaker.tables.before(asOf);
-        List<Value> spelled = IntStream.range(0, key.size())
-                .mapToObj(i -> respelled(then, rel.key[i], key.get(i)))
-                .toList();
+        List<Value> spelled = spelled(then);
         List<Image.Piece> parts = body.birth().isNone() ? meant(then, spelled) : List.of();
         Cell[] cells = body.cells().clone();
         for (int c = 0; c < cells.length; c++) {
@@ -83,8 +82,39 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                 new Claim(part.life().birth, null, List.of(), latest(part), 0, body.flags(), Tau.NONE, cells)));
         parts.forEach(part -> keepFoundIds(speaker, then, part));
         if (parts.isEmpty()) {
-            send(speaker, rel, spelled, kind, body.withCells(cells));
+            send(
+                    speaker,
+                    rel,
+                    spelled,
+                    kind,
+                    body.is(Claim.MOVED) ? moved(speaker, then, cells) : body.withCells(cells));
         }
+    }
+
+    private List<Value> spelled(Tables then) {
+        return IntStream.range(0, key.size())
+                .mapToObj(i -> respelled(then, rel.key[i], key.get(i)))
+                .toList();
+    }
+
+    /** The insert of an own row that has a new key. It keeps the birth of the row that the edit before it takes away. */
+    private Claim moved(Speaker speaker, Tables then, Cell[] cells) {
+        List<Value> before =
+                List.of(speaker.key.getFirst(), new Value.Int(((Value.Int) speaker.key.getLast()).value() - 1));
+        Tau birth = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
+                        && then.row(
+                                        rel,
+                                        of(
+                                                        speaker.plan,
+                                                        leaving.statements
+                                                                .getFirst()
+                                                                .claim())
+                                                .spelled(then))
+                                instanceof Image former
+                        && former.own() instanceof Image.Piece own
+                ? own.life().birth
+                : body.birth();
+        return new Claim(birth, body.support(), List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells);
     }
 
     /** Readers know a row by another birth while its first insert is held. An update is then for the row of its own time. */
@@ -163,6 +193,9 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** The latest row that its author can have seen, or else the earliest. */
     private List<Image.Piece> meant(Tables then, List<Value> spelled) {
         Image row = then.row(rel, spelled);
+        if (isUpdateOfOwnRow() && row != null && row.own() instanceof Image.Piece own) {
+            return List.of(own);
+        }
         List<Image.Piece> meant = row == null
                 ? List.of()
                 : row.parts().stream().filter(part -> part.life().isLive()).toList();
@@ -177,6 +210,12 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
             }
         }
         return meant;
+    }
+
+    /** In an old log, that says less: an own row is known there by its birth. */
+    private boolean isUpdateOfOwnRow() {
+        return !asOf.isOld()
+                && Arrays.stream(body.cells()).anyMatch(cell -> cell != null && cell.verb() == Cell.Verb.UPDATE);
     }
 
     /** An old marker names one input of a computed value, and not always the latest. */

@@ -62,7 +62,12 @@ final class PictureDraft {
         Map<Integer, Value> cells = cells(column -> isMoved || typed.contains(column));
         if (base == null || isMoved) {
             edits.add(new RowEdit(
-                    RowEdit.Kind.INSERT, table.name(), key(), cells, defaults(cells.keySet()), row.clock()));
+                    base != null && base.isOwn() ? RowEdit.Kind.ARRIVE : RowEdit.Kind.INSERT,
+                    table.name(),
+                    key(),
+                    cells,
+                    defaults(cells.keySet()),
+                    row.clock()));
         } else if (!cells.isEmpty()) {
             edits.add(ofBase(base.isOwn() ? RowEdit.Kind.UPDATE : RowEdit.Kind.CORRECTION, base, cells));
         }

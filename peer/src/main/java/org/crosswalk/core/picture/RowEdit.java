@@ -48,6 +48,8 @@ public record RowEdit(
         DELETE,
         /** An own row has been given another key, so nothing is to be deleted elsewhere. */
         LEAVE,
+        /** That row under its new key. It follows the LEAVE. */
+        ARRIVE,
         FILL
     }
 
@@ -83,7 +85,8 @@ public record RowEdit(
         Tau seen = seenClock == 0 ? Tau.NONE : Tau.stamp(seenClock + 1, 0);
         Entering entering = new Entering(rel, stamp, seen, plan.atlas.taint(stamp.origin()));
         Claim body = switch (kind) {
-            case INSERT -> entering.insert(place, cells, defaults);
+            case INSERT -> entering.insert(place, 0, cells, defaults);
+            case ARRIVE -> entering.insert(place, Claim.MOVED, cells, defaults);
             case UPDATE -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.UPDATE));
             case CORRECTION -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.CORRECTION));
             case DELETE -> new Claim(Tau.NONE, null, List.of(), seen, 0, 0, Tau.NONE, new Cell[0]);
@@ -96,7 +99,7 @@ public record RowEdit(
                         .asClaim(Binding.WIDTH, Tau.NONE);
         };
         int event = switch (kind) {
-            case INSERT -> State.START;
+            case INSERT, ARRIVE -> State.START;
             case DELETE, LEAVE -> State.ERASE;
             case UPDATE, CORRECTION, FILL -> State.EDIT;
         };
@@ -108,7 +111,7 @@ public record RowEdit(
     }
 
     private record Entering(Rel rel, Tau stamp, Tau seen, Taint taint) {
-        Claim insert(int place, Map<Integer, Value> entered, Map<Integer, Value> defaults) {
+        Claim insert(int place, int flags, Map<Integer, Value> entered, Map<Integer, Value> defaults) {
             Cell[] all = cells(entered, Cell.Verb.INSERT);
             defaults.forEach((column, value) -> {
                 if (!value.equals(rel.firstDefault(column))) {
@@ -118,7 +121,7 @@ public record RowEdit(
             });
             Cell exists =
                     new Entering(rel, stamp, Tau.NONE, taint).cell(rel.key[0], new Value.Bool(true), Cell.Verb.INSERT);
-            return new Claim(stamp.inRound(place), exists, List.of(), stamp, 0, 0, Tau.NONE, all);
+            return new Claim(stamp.inRound(place), exists, List.of(), stamp, 0, flags, Tau.NONE, all);
         }
 
         Cell[] cells(Map<Integer, Value> entered, Cell.Verb verb) {

@@ -79,7 +79,7 @@ public final class Conversion {
         new OldLog(plan, batch).translateMissing();
         old.forEachBlockOfIds(
                 block -> written(() -> batch.put(Space.ID_BLOCK.key().number(block), Batch.NOTHING)));
-        old.forEachDeposit(OldIds.ofPeer(peer.name()), deposit -> written(() -> keep(deposit)));
+        old.forEachDeposit(deposit -> written(() -> keep(deposit)));
         boolean isOldCopy = old.isRestored() || (lastSeen != null && !old.hasHad(lastSeen));
         takePicture(old.isRecovering() ? Source.RECOVERING : isOldCopy ? Source.RESTORED : Source.WHOLE);
         Meta meta = new Meta(batch);

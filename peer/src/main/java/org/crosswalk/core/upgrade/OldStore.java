@@ -19,9 +19,8 @@ final class OldStore {
 
     record OldHold(OldStamp stamp, String reason, String message, int table, List<Value> key) {}
 
-    /** @param giver the neighbour that it came from */
     @SuppressWarnings("ArrayRecordComponent")
-    record Deposit(OldStamp stamp, int giver, byte[] encrypted) {}
+    record Deposit(OldStamp stamp, byte[] encrypted) {}
 
     /** {@code key} has the positions of its columns, and {@code columns} the name and type of each. */
     record Shape(String table, String key, List<String> columns) {}
@@ -33,7 +32,6 @@ final class OldStore {
     private static final char ROW = 'r';
     private static final char HOLD = 'h';
     private static final char DEPOSIT = 'n';
-    private static final char ROUTE = 'U';
     private static final int ROW_OF_A_TABLE = 0;
 
     /** How far a later release had got with converting format 4. */
@@ -90,18 +88,11 @@ final class OldStore {
         });
     }
 
-    /** One without a route has come from its origin. */
-    void forEachDeposit(int self, Consumer<Deposit> visitor) {
+    void forEachDeposit(Consumer<Deposit> visitor) {
         batch.forEach(space(DEPOSIT), (key, encrypted) -> {
             Decoder in = Decoder.ofKey(key);
             int origin = in.fixed32();
-            long clock = in.fixed64();
-            int giver = origin;
-            if (batch.get(space(ROUTE).fixed32(origin).fixed64(clock).fixed32(self)) instanceof byte[] noted) {
-                Decoder route = new Decoder(noted);
-                giver = route.list(route::fixed32).stream().reduce(origin, (_, next) -> next);
-            }
-            visitor.accept(new Deposit(new OldStamp(clock, origin), giver, encrypted));
+            visitor.accept(new Deposit(new OldStamp(in.fixed64(), origin), encrypted));
         });
     }
 
