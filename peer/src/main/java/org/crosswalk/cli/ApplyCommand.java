@@ -59,7 +59,7 @@ final class ApplyCommand implements Callable<Integer> {
             if (applied.hasAnyRun(next)) {
                 throw new IOException(
                         network.folder + " has lost its .applied, so no change can be checked, and nothing was changed."
-                                + " Put that file back, or stop all peers and run 'crosswalk up', which puts the folder into force as it is");
+                                + " Put that file back, or take back the edits, run 'crosswalk up', and make them again");
             }
             out.println("No peer has run from " + network.folder + ", so there is nothing to change.");
             return 0;

@@ -196,7 +196,7 @@ public record Applied(Path folder) {
                     && !receipt.version().startsWith(sources.digest())) {
                 throw new IOException(
                         ("%s has lost its .applied, and %s runs another definition than the folder's, so nothing was changed."
-                                        + " Put that file back or take back the edits; or stop all peers, and 'crosswalk up' puts the folder into force unchecked")
+                                        + " Put that file back, or take back the edits")
                                 .formatted(folder, peer));
             }
         }
@@ -256,12 +256,7 @@ public record Applied(Path folder) {
     /** The record comes first. Its copy would otherwise bring into force what a crash has left half done. */
     private void write(AppliedFile.Contents contents) throws IOException {
         new AppliedFile(file()).write(contents);
-        if (!Files.isWritable(folder.resolve("peers"))) {
-            return;
-        }
-        if (contents.editions().steps().isEmpty()) {
-            Files.deleteIfExists(travellingCopy());
-        } else {
+        if (Files.isWritable(folder.resolve("peers"))) {
             new AppliedFile(travellingCopy()).write(contents);
         }
     }

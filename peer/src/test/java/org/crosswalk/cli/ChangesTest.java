@@ -18,14 +18,12 @@ import org.crosswalk.process.Applied;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Changes of definition on running peer processes. North feeds south. */
 @Timeout(300)
-@Tag("both")
 class ChangesTest {
     private TestNetwork network;
     private Path net;

@@ -22,14 +22,12 @@ import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Peer processes go through one change after another while clients edit. North and east feed south, which feeds east too. */
 @Timeout(300)
-@Tag("both")
 class ChangesUnderLoadTest {
     private static final int EAST = 1_000_000;
 

@@ -218,10 +218,13 @@ class StartsTest {
 
     @Test
     void applyFailsWithoutItsRecordOfWhatIsInForce() throws Exception {
+        Path copy = site.net().resolve("peers/.applied");
+        Path aside = Files.move(copy, folder.resolve("aside"));
         Files.delete(site.net().resolve(".applied"));
         network.mapping("north_students_south", DRAFT);
         assertThat(run(1, "apply", site.net())).contains("has lost its .applied", "nothing was changed");
 
+        Files.move(aside, copy);
         site.down();
         site.up();
         run(0, "apply", site.net());

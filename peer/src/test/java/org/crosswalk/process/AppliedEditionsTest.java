@@ -14,12 +14,10 @@ import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.recovery.Change;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The line of editions in a folder whose peers have run. North feeds south, and south feeds west. */
-@Tag("third")
 class AppliedEditionsTest {
     private final Path folder;
     private final Path bundle;

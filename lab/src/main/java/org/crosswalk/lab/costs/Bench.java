@@ -65,6 +65,10 @@ public final class Bench {
         return requireNonNull(engines.get(name), name);
     }
 
+    public Store store(String name) {
+        return stores.computeIfAbsent(name, _ -> new CountingStore(this::costs));
+    }
+
     /** Opens these peers under a definition. */
     public void redefine(Network next, Set<String> names) {
         network = next;
@@ -72,8 +76,8 @@ public final class Bench {
         wakeAtMs.keySet().retainAll(next.peers().keySet());
         for (String name : names) {
             Identity identity = new Identity(name, networkKey, peerKeys.apply(name), false, 1 + lastNumber);
-            Store store = stores.computeIfAbsent(name, _ -> new CountingStore(this::costs));
-            engines.put(name, new ThirdEngine(network, identity, store, Limits.USUAL));
+
+            engines.put(name, new ThirdEngine(network, identity, store(name), Limits.USUAL));
             costs.add(Count.CLAIMS, engine(name).claimsSent());
             wake(name);
         }

@@ -2,16 +2,25 @@ package org.crosswalk.lab.sequential;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.crosswalk.core.engine.LateStarts;
 import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
+import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 
 /** New engines, on perfect links, that have run a log one transaction at a time. */
@@ -38,8 +47,7 @@ public final class FreshEngines {
         List<Network> editions = log.editions();
         editions.removeFirst();
         SortedMap<Tau, Runnable> moves = new TreeMap<>();
-        editions.forEach(
-                next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefinition.apply(bench, next)));
+        editions.forEach(next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefine(next, log, run)));
         log.entries().forEach((stamp, entry) -> {
             // A peer logs an edition by itself, so its twin will too.
             if (editions.isEmpty() || run.hasEdits(stamp)) {
@@ -51,6 +59,42 @@ public final class FreshEngines {
                 move.run();
             }
         });
+        if (!editions.isEmpty()) {
+            bench.engines()
+                    .keySet()
+                    .forEach(name -> keepTheSame(name, run.at(name).plan(), log));
+        }
+    }
+
+    /** Each begins to run the edition when its original did. */
+    private void redefine(Network next, Log log, SequentialRun run) {
+        for (String name : next.peers().keySet()) {
+            Plan plan = run.at(name).plan();
+            Batch batch = new Batch(bench.store(name));
+            Tau start = Log.lateStarts(plan, log.entries()).getOrDefault(next.since(), next.since());
+            LateStarts.note(batch, Change.lateStart(plan, next.since(), start));
+            batch.commit();
+        }
+        redefinition.apply(bench, next);
+    }
+
+    /** Which corrections had come home before their rows were dropped depends on arrival. So a twin takes its original's for its own. */
+    private void keepTheSame(String name, Plan plan, Log log) {
+        Set<Change> originals = new LinkedHashSet<>(Log.keptCorrections(plan, log.entries()));
+        Set<Change> twins = new LinkedHashSet<>(Log.keptCorrections(plan, Log.on(bench.store(name))));
+        List<Change> changes = new ArrayList<>();
+        Sets.difference(originals, twins)
+                .forEach(missing -> changes.add(missing.counted(-1).adopted()));
+        Sets.difference(twins, originals).forEach(spare -> changes.add(spare.adopted()));
+        if (!changes.isEmpty()) {
+            Tau stamp = Tau.stamp(Edition.stampAfter(bench.engine(name).clock()).clock(), plan.self);
+            Encoder entry = new Encoder()
+                    .tau(Log.on(bench.store(name)).keySet().stream().reduce(Tau.NONE, Tau::max));
+            enter(
+                    name,
+                    stamp,
+                    entry.list(changes, change -> change.write(entry, stamp)).toBytes());
+        }
     }
 
     public Engine engine(String peer) {

@@ -3,10 +3,14 @@ package org.crosswalk.lab.sequential;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
@@ -44,6 +48,32 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
                         entry -> Change.readLogged(plan, entry.getKey(), entry.getValue())
                                 .isEmpty())
                 .keySet();
+    }
+
+    /** By edition, from when a peer has run it. */
+    static SortedMap<Tau, Tau> lateStarts(Plan plan, SortedMap<Tau, byte[]> entries) {
+        SortedMap<Tau, Tau> starts = new TreeMap<>();
+        changes(plan, entries)
+                .filter(Change::isLateStart)
+                .forEach(start -> starts.merge(start.txn, start.tau, Tau::max));
+        return starts;
+    }
+
+    /** Those that a peer has logged, and not taken back. */
+    static List<Change> keptCorrections(Plan plan, SortedMap<Tau, byte[]> entries) {
+        Map<Change, Integer> sums = new LinkedHashMap<>();
+        changes(plan, entries)
+                .filter(change -> change.body.is(Claim.KEPT))
+                .forEach(change -> sums.merge(change, change.count, Integer::sum));
+        return Maps.filterValues(sums, sum -> sum > 0).keySet().stream()
+                .map(change -> change.counted(1))
+                .toList();
+    }
+
+    private static Stream<Change> changes(Plan plan, SortedMap<Tau, byte[]> entries) {
+        return entries.entrySet().stream()
+                .filter(entry -> entry.getKey().origin() == plan.self)
+                .flatMap(entry -> Change.readEntry(plan, entry.getKey(), entry.getValue()).stream());
     }
 
     /** Those of other peers that are deposited on a disk. */

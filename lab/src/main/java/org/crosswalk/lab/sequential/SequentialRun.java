@@ -2,6 +2,8 @@ package org.crosswalk.lab.sequential;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +53,10 @@ public final class SequentialRun {
     private final Map<Integer, Set<Integer>> alarms = new HashMap<>();
 
     private final Set<Tau> editions = new HashSet<>();
+    private final Set<Tau> lateStarts = new HashSet<>();
+    /** By tau, the corrections that a peer has kept. */
+    private final ListMultimap<Tau, Map.Entry<Integer, Change>> kept = ArrayListMultimap.create();
+
     private final NavigableSet<Tau> done = new TreeSet<>();
     private final Set<Tau> withEdits = new HashSet<>();
     private int cutTransactions;
@@ -71,20 +77,32 @@ public final class SequentialRun {
         lastOf.forEach((name, network) -> {
             Plan plan = log.plan(network, name);
             peers.put(plan.self, new Receiver(plan));
+            if (!editions.isEmpty()) {
+                takeDecisions(plan, log.entries());
+            }
         });
     }
 
-    /** Whether the log has all that has been run, and nothing else that is as early, and no further edition. */
+    /** What a peer has logged about editions depends on when it heard of them, and so is input here. */
+    private void takeDecisions(Plan plan, SortedMap<Tau, byte[]> entries) {
+        SortedMap<Tau, Tau> starts = Log.lateStarts(plan, entries);
+        plan.startLate(starts);
+        lateStarts.addAll(starts.values());
+        Log.keptCorrections(plan, entries).forEach(change -> kept.put(change.tau, Map.entry(plan.self, change)));
+    }
+
+    /** Whether the log has all that has been run, and nothing else that is as early, and no edition, after which peers can log something of the past. */
     public boolean isBeginningOf(Log log) {
-        return log.editions().size() == editions.size() + 1
-                && (done.isEmpty() || stamps(log).headSet(done.last(), true).equals(done));
+        return done.isEmpty()
+                || (log.editions().size() == 1
+                        && stamps(log).headSet(done.last(), true).equals(done));
     }
 
     /** Runs the rest of such a log. */
     public void catchUp(Log log) {
         for (Tau stamp : rest(log)) {
             done.add(stamp);
-            if (editions.contains(stamp)) {
+            if (stamp.isEdition()) {
                 run(stamp, new TreeSet<>(peers.keySet()));
             } else {
                 enter(stamp, requireNonNull(log.entries().get(stamp)));
@@ -122,7 +140,8 @@ public final class SequentialRun {
     }
 
     private NavigableSet<Tau> stamps(Log log) {
-        return new TreeSet<>(Sets.union(editions, log.entries().keySet()));
+        return new TreeSet<>(
+                Sets.union(Sets.union(editions, lateStarts), log.entries().keySet()));
     }
 
     private void enter(Tau stamp, byte[] logged) {
@@ -139,6 +158,7 @@ public final class SequentialRun {
     private void run(Tau stamp, Set<Integer> changed) {
         said.replaceAll((_, last) -> last.settled());
         Map<Voice, Said> settled = new HashMap<>(said);
+        kept.keySet().stream().filter(stamp::isOfSameTxn).forEach(tau -> alarms.put(tau.round(), new TreeSet<>()));
         for (int round = 0; !inputs.isEmpty() || !changed.isEmpty() || !alarms.isEmpty(); round++) {
             mostRounds = Math.max(mostRounds, round);
             boolean endsHop = (round + 1) % Tau.ROUNDS_OF_A_HOP == 0;
@@ -147,6 +167,7 @@ public final class SequentialRun {
             } else if (inputs.isEmpty() && !endsHop) {
                 continue;
             }
+            kept.get(stamp.inRound(round)).forEach(each -> tellKept(each.getKey(), each.getValue()));
             changed.addAll(inputs.keySet());
             inputs.forEach((peer, told) -> peer(peer).take(matches.net(told)));
             inputs.clear();
@@ -203,6 +224,12 @@ public final class SequentialRun {
                     : number(new Source(voice.peer, given.peer(), item, given.source()));
             tell(given.peer(), new Input(item, tau, source, kind, body, null, isFromAbroad));
         }
+    }
+
+    private void tellKept(int peer, Change change) {
+        Item item = new Item(change.rel, change.row);
+        long source = number(new Source(peer, peer, item, change.source));
+        tell(peer, new Input(item, change.tau, source, change.kind, change.body, null, false));
     }
 
     private void tell(int peer, Input input) {

@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import org.crosswalk.value.Tau;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new mapping brings, and what it must not send. */
-@Tag("third")
 class AddedByAnEditionTest {
     private static final String NORTH_SOUTH = copy("north", "south");
     private static final String SOUTH_NORTH = copy("south", "north");
@@ -56,8 +53,6 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "apply cannot ask an absent peer for its clock, so what that has stamped later counts as after the edition")
     void norIfItCouldNotBeAskedFor() {
         assertThat(heardFromAClockAhead(0)).doesNotContain("PAST");
     }
@@ -65,10 +60,13 @@ class AddedByAnEditionTest {
     private static String heardFromAClockAhead(long stampAheadMs) {
         Story story = new Story(NORTH_SOUTH).stampAhead(stampAheadMs);
         story.host("north").skewClock(HOUR_MS);
-        return story.put("north", "exam", "e1", "PAST")
+        story.put("north", "exam", "e1", "PAST")
                 .grade("north", "e1", "NOW")
                 .apply(NORTH_SOUTH, NORTH_WEST)
-                .heardBy("west");
+                .loseDisk("north")
+                .loseDisk("west");
+        assertThat(story.exams("west")).isEqualTo("e1 NOW");
+        return story.heardBy("west");
     }
 
     @Test

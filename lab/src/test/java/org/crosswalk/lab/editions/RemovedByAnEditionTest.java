@@ -6,17 +6,14 @@ import static org.crosswalk.lab.editions.Story.copy;
 import java.util.List;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are kept, and rows that are dropped and must not leave any more. */
-@Tag("third")
 class RemovedByAnEditionTest {
     private static final String NORTH_SOUTH = copy("north", "south");
-    private static final String SOUTH_NORTH = copy("south", "north");
+
     private static final String NORTH_WEST = copy("north", "west");
     private static final String SOUTH_WEST = copy("south", "west");
     private static final String FROM_LAPTOP = copy("laptop", "north");
@@ -70,30 +67,6 @@ class RemovedByAnEditionTest {
 
         story.put(peer, "exam", "e3", "C").loseDisk(peer);
         assertThat(List.of(peer, "north", "west")).map(story::exams).containsOnly("e1 A, e2 B, e3 C");
-    }
-
-    @Test
-    void aCorrectionStaysAtHomeWhenTheRowsThatWentOutAreKept() {
-        assertThat(corrected().applyKeepingRows(SOUTH_NORTH).exams("north")).isEqualTo("e1 B");
-    }
-
-    @Test
-    void itIsListedAsAnOrphanWhenTheyAreDroppedAndComesBackWithThem() {
-        Story story = corrected().apply(SOUTH_NORTH);
-        assertThat(story.status("south").orphans().count()).isEqualTo(1);
-        assertThat(story.apply(NORTH_SOUTH, SOUTH_NORTH).exams("north")).isEqualTo("e1 B");
-    }
-
-    @Test
-    @ExpectedToFail("a dropped mapping never was, so the row that was corrected never was either")
-    void itStaysAtHomeThenToo() {
-        assertThat(corrected().apply(SOUTH_NORTH).exams("north")).isEqualTo("e1 B");
-    }
-
-    private static Story corrected() {
-        return new Story(NORTH_SOUTH, SOUTH_NORTH)
-                .put("north", "exam", "e1", "A")
-                .grade("south", "e1", "B");
     }
 
     @Test

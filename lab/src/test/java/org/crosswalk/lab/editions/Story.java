@@ -35,6 +35,7 @@ final class Story implements Observer {
     private final Cluster cluster;
     private Network network;
     private long stampsAheadMs;
+    private final Map<String, String> lastCommits = new HashMap<>();
 
     Story(String... mappings) {
         for (String peer : List.of("north", "south", "west", "east", "laptop")) {
@@ -148,6 +149,11 @@ final class Story implements Observer {
                 .settle();
     }
 
+    Story undoLast(String peer) {
+        return commit(peer, new Edit.Undo(requireNonNull(lastCommits.get(peer)), null, List.of()))
+                .settle();
+    }
+
     Edit upsert(String peer, String table, String... values) {
         Map<Integer, Value> row = new HashMap<>();
         for (String value : values) {
@@ -158,7 +164,8 @@ final class Story implements Observer {
 
     /** It runs only until the answer. */
     Story commit(String peer, Edit... edits) {
-        assertThat(cluster.commit(peer, null, List.of(edits))).isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.commit(peer, null, List.of(edits)))
+                .isInstanceOfSatisfying(Outcome.Committed.class, done -> lastCommits.put(peer, done.transaction()));
         return this;
     }
 

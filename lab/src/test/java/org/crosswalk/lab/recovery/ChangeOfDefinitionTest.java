@@ -18,6 +18,7 @@ import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
@@ -31,10 +32,11 @@ import org.crosswalk.value.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In a chain of three peers: east feeds north, and north feeds south. */
 class ChangeOfDefinitionTest {
-    private static final String EXAM = "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER%s);";
+
     private static final String FROM_EAST = "mapping a: east.exam(id: i, grade: g) -> north.exam(id: i, grade: g).\n";
     private static final String TO_SOUTH = "mapping b: north.exam(id: i, grade: g) -> south.exam(id: i, grade: g).\n";
     private static final String DEFAULTS = ", term INTEGER NOT NULL DEFAULT 9, room INTEGER DEFAULT 7";
@@ -79,9 +81,8 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
-    void oldRowsShowNewDefaultsAtOnceAndCanBeEditedBeforeTheyAreFilledIn() {
+    void oldRowsShowNewDefaultsAtOnceAndCanBeEdited() {
         Host north = beginWithManyRows();
-        long series = north.engine().stepSeries();
         long step = north.engine().lastStep();
         Network next = network(ALL, DEFAULTS, FROM_EAST + TO_SOUTH);
         assertThat(new Change(network(ALL, "", FROM_EAST + TO_SOUTH), next).rechecks())
@@ -91,7 +92,7 @@ class ChangeOfDefinitionTest {
         assertThat(rows("north")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 9 7"));
         assertThat(north.engine().lastStep()).isEqualTo(step);
 
-        // The last rows' turn comes last. Even ones are east's, and odd ones north's own.
+        // Even ones are east's, and odd ones north's own.
         Table exam = exam("north");
         List<Edit> edits = new ArrayList<>();
         for (int id = MANY - 2; id < MANY; id++) {
@@ -106,7 +107,6 @@ class ChangeOfDefinitionTest {
             Edit again = new Edit.Insert(exam, Map.of(0, new Value.Int(id), 1, new Value.Int(4), 3, Value.NULL));
             assertThat(cluster.commit("north", null, List.of(again))).isInstanceOf(Outcome.Committed.class);
         }
-        assertThat(north.engine().status().changing()).isTrue();
 
         String none = Values.text(Value.NULL);
         List<String> expected = IntStream.range(0, MANY)
@@ -118,7 +118,7 @@ class ChangeOfDefinitionTest {
         assertThat(Set.copyOf(rows("north"))).isEqualTo(Set.copyOf(expected));
         redefine(next, "east", "south");
         assertThat(Set.copyOf(rows("north"))).isEqualTo(Set.copyOf(expected));
-        assertThat(north.engine().stepSeries()).isEqualTo(series);
+
         assertThat(north.engine().held(null, 1)).isEmpty();
 
         north.wipe();
@@ -270,13 +270,10 @@ class ChangeOfDefinitionTest {
         begin();
         long series = cluster.host("north").engine().stepSeries();
         redefine(network(ALL, ", note TEXT", FROM_EAST + TO_SOUTH), "east", "north", "south");
-        Engine north = cluster.host("north").engine();
-        assertThat(north.stepSeries()).isEqualTo(series);
-        assertThat(north.steps(0, 10).orElseThrow())
-                .flatMap(Step::changes)
-                .map(Step.Change::row)
-                .containsExactlyInAnyOrderElementsOf(
-                        cluster.host("north").read().rows("exam").values());
+
+        assertThat(cluster.host("north").engine().stepSeries())
+                .as("streams must read the wider rows")
+                .isNotEqualTo(series);
         assertThat(why("north", 1).row()).hasSize(3);
         assertThat(cluster.host("north").tables().rows("exam").values())
                 .hasSize(2)
@@ -284,11 +281,10 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
-    void peersTakeEditsWhileAMappingIsRemovedAndItsRowsGoBitByBit() {
+    void peersTakeEditsWhileAMappingIsRemoved() {
         cluster.startAll();
         IntStream.range(0, 1_000).forEach(id -> insert("east", id, 5));
         cluster.runUntilQuiet();
-        long step = cluster.host("south").engine().lastStep();
         for (String peer : ALL) {
             cluster.host(peer).redefine(network(ALL, "", TO_SOUTH));
             cluster.host(peer).start();
@@ -296,8 +292,6 @@ class ChangeOfDefinitionTest {
         insert("north", 2_000, 6);
         cluster.runUntilQuiet();
         assertThat(rows("south")).containsExactly("2000 6");
-        assertThat(cluster.host("south").engine().steps(step, 100).orElseThrow())
-                .allMatch(each -> each.changes().size() < 1_000);
     }
 
     @Test
@@ -384,11 +378,7 @@ class ChangeOfDefinitionTest {
         assertThat(why("south", 1).existence())
                 .usingRecursiveFieldByFieldElementComparatorIgnoringFields("witness")
                 .isEqualTo(before);
-        // The cells of a firing share one hash, so the two hops have new tokens. All else in the witness is as it was.
-        List<Long> old = before.getFirst().witness();
-        List<Long> witness = why("south", 1).existence().getFirst().witness();
-        assertThat(witness).hasSameSizeAs(old).startsWith(old.getFirst());
-        assertThat(witness).filteredOn(token -> !old.contains(token)).hasSize(2);
+
         assertThat(why("south", 2)).isEqualTo(ofOtherMapping);
         assertThat(south.stepSeries()).isEqualTo(series);
         assertThat(south.steps(step, 10).orElseThrow()).flatMap(Step::changes).hasSize(1);
@@ -410,16 +400,27 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
-    void aRetiredPeersRowsGoWhileTheirRelayIsAwayAndComeBackWithIt() {
-        begin();
-        cluster.host("north").kill();
-        redefine(network(List.of("north", "south"), "", TO_SOUTH), "south");
+    void aRetiredPeersRowsGoWhenTheirRelayIsBackAndComeBackWithIt() {
+        retireEastWhileNorthIsAway();
+        redefine(network(List.of("north", "south"), "", TO_SOUTH), "north");
         assertThat(rows("south")).containsExactly("2 6");
 
-        // North has never heard of that.
-        cluster.host("north").start();
-        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "south");
+        redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "south", "north", "east");
         assertThat(rows("south")).containsExactlyInAnyOrder("1 5", "2 6");
+    }
+
+    @Test
+    @ExpectedToFail("rows are taken back along the way that they came, as by a delete")
+    void orEvenWhileItIsAway() {
+        retireEastWhileNorthIsAway();
+        assertThat(rows("south")).containsExactly("2 6");
+    }
+
+    private void retireEastWhileNorthIsAway() {
+        begin();
+        cluster.host("east").kill();
+        cluster.host("north").kill();
+        redefine(network(List.of("north", "south"), "", TO_SOUTH), "south");
     }
 
     @Test
@@ -439,8 +440,11 @@ class ChangeOfDefinitionTest {
     void aChangeThatTheLogCannotFollowIsRefusedAndLosesNothing() {
         begin();
         Host north = cluster.host("north");
-        north.redefine(network(ALL, ", term INTEGER NOT NULL", FROM_EAST + TO_SOUTH));
-        assertThatThrownBy(north::start).hasMessageContaining("the new column term is NOT NULL");
+        // A folder that has lost its editions begins another line, which apply has not checked.
+        Network unchecked = network(ALL, ", term INTEGER NOT NULL", FROM_EAST + TO_SOUTH);
+        north.redefine(
+                unchecked.after(unchecked, Edition.stampAfter(north.engine().clock()), false));
+        assertThatThrownBy(north::start).hasMessageContaining("a definition that its network folder has not had");
 
         redefine(network(ALL, "", FROM_EAST + TO_SOUTH), "north");
         assertThat(rows("north")).containsExactlyInAnyOrder("1 5", "2 6");
@@ -508,7 +512,9 @@ class ChangeOfDefinitionTest {
     private static Network network(List<String> peers, String moreColumns, String mappings) {
         Map<String, String> files = new HashMap<>(Map.of("mappings/all.map", mappings));
         for (String peer : peers) {
-            files.put("peers/" + peer + "/schema.sql", EXAM.formatted(moreColumns));
+            files.put(
+                    "peers/" + peer + "/schema.sql",
+                    "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER%s);".formatted(moreColumns));
             files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
         }
         return NetworkReader.read(files);

@@ -7,13 +7,11 @@ import java.util.Map;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delete counts at a row's origin only if that listed the deleter under {@code accept_deletes} when it was made. */
-@Tag("both")
 class DeletesBeforeAGrantTest {
     private static final String ARROWS = "north>south south>north north>west";
     private static final Value GRADE = new Value.Int(5);

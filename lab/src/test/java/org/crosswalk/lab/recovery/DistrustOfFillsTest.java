@@ -14,11 +14,9 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A table's distrust applies to the ids that were filled in before it, and lets them back in when it goes. */
-@Tag("both")
 class DistrustOfFillsTest {
     private static final String SUBJECT = "CREATE TABLE subject (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE);";
     private static final Value ID = new Value.Int(666);

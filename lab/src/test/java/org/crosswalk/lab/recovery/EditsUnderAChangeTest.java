@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EditsUnderAChangeTest {
     private static final String JOIN = "m: north.pupil(id: p), north.enrolment(id: p) -> south.desk(id: p)";
     private static final String INVENTS = "m: north.pupil(id: p) -> south.desk(id: d, pupil: p)";
+    private static final String RENUMBERS = JOIN.replace("desk(id: p)", "desk(id: p + 100)");
+    private static final String INVENTS_OTHERS = INVENTS.replace("north.pupil", "north.enrolment");
     private static final Value ROOM = new Value.Text("B2");
 
     private Cluster cluster;
@@ -33,20 +35,30 @@ class EditsUnderAChangeTest {
             value = {
                 JOIN + "| m: north.enrolment(id: p), north.pupil(id: p) -> south.desk(id: p)",
                 JOIN + "| m: north.enrolment(id: p) -> south.desk(id: p)",
-                JOIN + "| m: north.pupil(id: p), north.enrolment(id: p) -> south.desk(id: p + 100)",
+                INVENTS + "| m: north.pupil(id: p, name: n) -> south.desk(id: d, pupil: p, room: n)",
                 INVENTS + "| other: north.pupil(id: p) -> south.desk(id: d, pupil: p)",
                 INVENTS + "| m: north.pupil(id: p) -> south.desk(id: desk, pupil: p)",
             })
-    void anEditThatTheNewRowLacksIsAnOrphanUntilTheMappingIsPutBack(String before, String after) {
+    void anEditStaysInARowThatIsGivenInAnotherWay(String before, String after) {
         editUnder(before);
-        redefine(after);
+        for (Runnable event : List.<Runnable>of(() -> redefine(after), this::loseDisk, () -> redefine(before))) {
+            event.run();
+            assertThat(rooms()).containsExactly(ROOM);
+            assertThat(orphans()).isZero();
+        }
+    }
+
+    @Test
+    void anEditThatTheNewRowLacksIsAnOrphanUntilTheMappingIsPutBack() {
+        editUnder(JOIN);
+
+        redefine(RENUMBERS);
         assertThat(rooms()).containsExactly(Value.NULL);
         assertThat(orphans()).isEqualTo(1);
-
         loseDisk();
         assertThat(orphans()).isEqualTo(1);
 
-        redefine(before);
+        redefine(JOIN);
         assertThat(rooms()).containsExactly(ROOM);
         assertThat(orphans()).isZero();
     }
@@ -56,29 +68,40 @@ class EditsUnderAChangeTest {
         begin(INVENTS);
         String fill = commit("south", new Edit.Update(table("south", "desk"), desk(), Map.of(0, new Value.Int(50))));
         assertThat(orphans()).isZero();
-        redefine("other" + INVENTS.substring(1));
+
+        redefine(INVENTS_OTHERS);
         assertThat(desk().getFirst().isReal()).isFalse();
-        assertThat(south().engine().status().orphans().rows()).containsExactly("a key (" + fill + " filled in 50)");
+        assertThat(south().engine().status().orphans().rows())
+                .singleElement()
+                .asString()
+                .startsWith("the fill of");
         loseDisk();
         assertThat(orphans()).isEqualTo(1);
 
         redefine(INVENTS);
         assertThat(desk()).containsExactly(new Value.Int(50));
         assertThat(orphans()).isZero();
+
+        redefine(INVENTS_OTHERS);
+        commit("south", new Edit.Undo(fill, null, List.of()));
+        assertThat(orphans()).isZero();
+    }
+
+    @Test
+    void aFillWhoseRowWasDeletedIsNoOrphan() {
+        begin(INVENTS);
+        commit("south", new Edit.Update(table("south", "desk"), desk(), Map.of(0, new Value.Int(50))));
         commit("north", new Edit.Delete(table("north", "pupil"), List.of(new Value.Int(1))));
         loseDisk();
-        assertThat(orphans()).isZero();
-
-        redefine("other" + INVENTS.substring(1));
-        commit("south", new Edit.Undo(fill, null, List.of()));
         assertThat(orphans()).isZero();
     }
 
     @Test
     void anUndoTakesItOffTheList() {
         String edit = editUnder(JOIN);
-        redefine("m: north.enrolment(id: p) -> south.desk(id: p)");
+        redefine(RENUMBERS);
         assertThat(orphans()).isEqualTo(1);
+
         commit("south", new Edit.Undo(edit, null, List.of()));
         assertThat(orphans()).isZero();
     }
@@ -155,7 +178,7 @@ class EditsUnderAChangeTest {
     private static Network network(String mapping) {
         return NetworkReader.read(Map.of(
                 "peers/north/schema.sql",
-                        "CREATE TABLE pupil (id INT PRIMARY KEY); CREATE TABLE enrolment (id INT PRIMARY KEY);",
+                        "CREATE TABLE pupil (id INT PRIMARY KEY, name TEXT); CREATE TABLE enrolment (id INT PRIMARY KEY);",
                 "peers/north/peer.toml", "api = \"north:7001\"\nlink = \"north:8001\"",
                 "peers/south/schema.sql", "CREATE TABLE desk (id INT PRIMARY KEY, pupil INT, room TEXT);",
                 "peers/south/peer.toml", "api = \"south:7001\"\nlink = \"south:8001\"",

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Old rows keep the default that a later column gave them, also on a folder that knows nothing of the earlier definitions. */
-@Tag("both")
 class GivenDefaultsTest {
     private static final String ARROWS = "north>south north>west";
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
@@ -16,7 +17,7 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
-/** A correction stays at home when the enrolment ends, though its transaction has not logged all that it needs on its way. */
+/** A correction stays at home when the enrolment ends, also if it is older than the way back. */
 class LateWayBackTest {
     private static final int GRADE = 3;
     private static final int TITLE = 2;
@@ -59,7 +60,7 @@ class LateWayBackTest {
     }
 
     @Test
-    void aTitleWithMoreExamsThanAreLoggedWithIt() {
+    void aTitleOfManyExams() {
         start(OUT + BACK, 1_100);
         correctGradeAndTitle();
 
@@ -99,12 +100,21 @@ class LateWayBackTest {
     }
 
     @Test
-    void theHostLogsNothingMoreForWhatItsEditsHaveLogged() {
+    void theHostLogsOnlyItsEdits() {
         start(OUT + BACK, 2);
         correctGradeAndTitle();
         endEnrolments(2);
 
-        assertThat(cluster.host("south").second().log(0, 10)).hasSize(2);
+        assertThat(Log.on(cluster.host("south").disk())).hasSize(2);
+    }
+
+    @Test
+    void aGradeAndATitleWhoseWayOutIsDropped() {
+        start(OUT + BACK, 2);
+        correctGradeAndTitle();
+        redefine(BACK);
+        assertThat(atHome(GRADE)).containsExactlyInAnyOrder(number(8), number(2));
+        assertThat(atHome(TITLE)).containsExactly(TORTS, TORTS);
     }
 
     private void start(String mappings, int students) {

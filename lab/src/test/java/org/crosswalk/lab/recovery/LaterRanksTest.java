@@ -12,11 +12,9 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An edit overrides the values that its author saw, whatever rank those get later. */
-@Tag("both")
 class LaterRanksTest {
     private static final Value ONE = new Value.Int(1);
     private static final Value ART = new Value.Text("Art");

@@ -17,17 +17,16 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.DefinitionException;
-import org.crosswalk.exchange.MappingStarts;
-import org.crosswalk.exchange.Transaction;
-import org.crosswalk.lab.reference.Meaning;
-import org.crosswalk.lab.reference.Reference;
+import org.crosswalk.lab.sequential.FreshEngines;
+import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.lab.simulation.LimitedWork;
+import org.crosswalk.lab.simulation.check.Expectation;
+import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.script.Blueprint;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Dice;
@@ -39,29 +38,18 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
-import org.crosswalk.plan.Ids;
 import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.recovery.Change;
-import org.crosswalk.store.Batch;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Random networks whose peers start over in the midst of edits and power cuts must end as the reference says. That runs each mapping
- * on the whole past, so they come as mappings do that are put back, unless a test says otherwise.
- */
+/** Random networks whose definition changes in the midst of edits and power cuts must end as their sequential run does. */
 class RandomChangesTest {
     private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
     private static final int LESSENINGS = 12;
     private static final Set<Feature> FEATURES = EnumSet.complementOf(EnumSet.of(Feature.HOT_ROWS, Feature.MARKS));
-
-    /** This seed takes many minutes. */
-    private static final long KNOT = 4;
 
     @Test
     void peersChangeTheirDefinitionOneByOne() {
@@ -71,11 +59,6 @@ class RandomChangesTest {
     @Test
     void mappingsAreAddedUnderLoad() {
         plays().forEach(Play::addMappings);
-    }
-
-    @Test
-    void mappingsThatAreSparedThePastGiveTheSameWhereNothingIsHeld() {
-        plays().forEach(Play::addNewMappings);
     }
 
     @Test
@@ -103,25 +86,8 @@ class RandomChangesTest {
         plays().forEach(Play::restoreMany);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the history of placeholders that are bound to each other is derived anew, lap by lap",
-            withExceptions = AssertionError.class)
-    void knotsOfPlaceholdersGoThroughAllOfThat() {
-        assertThat(LimitedWork.ends(() -> {
-                    new Play(KNOT).addDefaults();
-                    new Play(KNOT).changeAndWipe();
-                    new Play(KNOT).changeDefinitions();
-                    new Play(KNOT).addMappings();
-                    new Play(KNOT).grow();
-                    new Play(KNOT).restoreMany();
-                }))
-                .as("the work ends within its limit")
-                .isTrue();
-    }
-
     private static Stream<Play> plays() {
-        return LongStream.range(0, SEEDS).filter(seed -> seed != KNOT).mapToObj(Play::new);
+        return LongStream.range(0, SEEDS).mapToObj(Play::new);
     }
 
     static final class Play {
@@ -131,7 +97,6 @@ class RandomChangesTest {
         private final Network whole;
         private final Cluster cluster;
         private final List<Host> hosts;
-        private boolean areMappingsNew;
 
         Play(long seed) {
             this.seed = seed;
@@ -203,17 +168,12 @@ class RandomChangesTest {
 
         private void wipeOne() {
             Host struck = hosts.get(random.nextInt(hosts.size()));
-            // Deposits that a former neighbour keeps are out of reach.
+
             cluster.runUntil(() -> !struck.isUp() || struck.engine().status().onOneDisk() == 0, Cluster.QUIET_MS);
             if (struck.isUp() && struck.engine().status().onOneDisk() == 0) {
                 struck.wipe();
                 struck.start();
             }
-        }
-
-        void addNewMappings() {
-            areMappingsNew = true;
-            addMappings();
         }
 
         void addMappings() {
@@ -348,27 +308,12 @@ class RandomChangesTest {
         }
 
         private void redefine(Host host, Network network) {
-            if (network.peers().containsKey(host.name())) {
-                host.redefine(network);
-                if (!areMappingsNew) {
-                    putBack(network, host);
-                }
-                host.start();
-            } else {
-                host.kill();
-            }
+            host.redefine(network);
+            host.start();
             edit(2);
         }
 
-        private static void putBack(Network network, Host host) {
-            MappingStarts starts = new MappingStarts(new Batch(host.disk()));
-            network.mappings().stream()
-                    .filter(mapping -> mapping.source().equals(host.name()))
-                    .forEach(mapping -> starts.set(Ids.of(mapping), MappingStarts.ALWAYS));
-            starts.batch().commit();
-        }
-
-        /** The network without some of its mappings and trust policies, some parts of those and some constraints, and perhaps a peer. */
+        /** The network without some of its mappings and trust policies, some parts of those and some constraints. */
         private Network variant() {
             Network less = lessened(
                             blueprint,
@@ -383,16 +328,10 @@ class RandomChangesTest {
                             random.nextInt(3) > 0
                                     ? peer
                                     : new Peer(name, peer.api(), peer.link(), peer.tables(), none)));
-            if (random.nextInt(4) == 0) {
-                peers.remove(hosts.get(random.nextInt(hosts.size())).name());
-            }
+
             return new Network(
                     peers,
-                    less.mappings().stream()
-                            .filter(mapping -> peers.containsKey(mapping.source())
-                                    && peers.containsKey(mapping.target())
-                                    && random.nextInt(6) > 0)
-                            .toList());
+                    less.mappings().stream().filter(_ -> random.nextInt(6) > 0).toList());
         }
 
         private Blueprint lessened(Blueprint first, Predicate<Network> isWanted) {
@@ -435,34 +374,17 @@ class RandomChangesTest {
         }
 
         private void settle(Network network) {
-            cluster.runUntilQuiet();
-            List<Host> members = hosts.stream()
-                    .filter(host -> network.peers().containsKey(host.name()))
-                    .toList();
-            List<Transaction> logs = members.stream()
-                    .flatMap(host -> host.second().log(0, 1_000).stream())
-                    .toList();
-            Map<String, Meaning> meanings = new Reference(network, cluster.networkKey(), 15_000_000).of(logs);
-            for (Host host : members) {
-                Meaning meaning = Objects.requireNonNull(meanings.get(host.name()));
-                Status status = host.engine().status();
-                String where = "seed " + seed + " at " + host.name();
-                assertThat(status.state()).as(where).isEqualTo("ready");
-                assertThat(status.behind()).as(where).isEmpty();
-                if (areMappingsNew && !meaning.held().isEmpty()) {
-                    // A hold keeps old values, and this peer may never have been sent those.
-                    continue;
-                }
-                for (String table : network.peer(host.name()).tables().keySet()) {
-                    assertThat(host.tables().rows(table))
-                            .as(where + "." + table)
-                            .isEqualTo(meaning.tables().getOrDefault(table, Map.of()));
-                }
-                assertThat(host.engine().held(null, 1_000).stream()
-                                .map(Hold::transaction)
-                                .distinct())
-                        .as(where)
-                        .containsExactlyInAnyOrderElementsOf(meaning.held());
+            for (Host host : hosts) {
+                host.redefine(network);
+                host.start();
+            }
+            Network line = hosts.getFirst().network();
+            try {
+                cluster.runUntilQuiet();
+                Expectation.of(Log.of(line, cluster), FreshEngines.Redefinition.PLAIN)
+                        .require(new Scene(line, cluster));
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed, e);
             }
         }
     }

@@ -14,10 +14,8 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("both")
 class RetiredOriginTest {
     private static final String SCHEMA = "CREATE TABLE exam (id INTEGER PRIMARY KEY);";
     private static final Map<String, String> NORTH =

@@ -89,7 +89,7 @@ class ReturningRowsTest {
         assertThat(cluster.host("eve").tables().rows("exam")).isEqualTo(Map.of(KEY, ROW));
     }
 
-    /** Ann has seen no change, and bob has recovered while she was no neighbour of his. */
+    /** Ann gets both changes at once, and bob has lost his disk while she was no neighbour of his. */
     @Test
     void theyComeBackFromAPeerThatWasAwayThroughAllOfIt() {
         Cluster cluster = begin(FIRST + ONWARD);
@@ -98,7 +98,7 @@ class ReturningRowsTest {
         wipe(cluster, "bob");
         redefine(cluster, FIRST + ONWARD);
         cluster.host("ann").start();
-        cluster.runUntilQuiet();
+        redefine(cluster, FIRST + ONWARD);
         assertThat(cluster.hosts()).allMatch(host -> host.tables().rows("exam").equals(Map.of(KEY, ROW)));
     }
 

@@ -2,11 +2,9 @@ package org.crosswalk.lab.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A further change, which does not concern a link, comes at any moment while that link follows the first. */
-@Tag("both")
 class SecondChangeTest {
     private static final String REST = " west>north";
 

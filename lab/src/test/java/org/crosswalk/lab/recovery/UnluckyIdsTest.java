@@ -17,11 +17,9 @@ import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A seed replays its lots, so a peer can be made to draw just the id that its lost disk had used. */
-@Tag("both")
 class UnluckyIdsTest {
     private static final String SCHEMA = "CREATE TABLE exam (id SERIAL PRIMARY KEY);";
     private static final Network NETWORK = NetworkReader.read(Map.of(

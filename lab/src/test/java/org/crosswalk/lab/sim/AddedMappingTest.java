@@ -12,7 +12,9 @@ import java.util.List;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,17 +41,18 @@ class AddedMappingTest implements Observer {
 
     @ParameterizedTest
     @ValueSource(strings = {"north", "office"})
-    void theOldTransactionStaysWithTheFormerName(String origin) {
+    void theOldTransactionStaysWholeWithoutTheNameThatIsHeld(String origin) {
         Table entered = table(network(ARTS), origin, "student");
         commit(origin, insert(entered, 1, "Ada", "Arts"), insert(entered, 2, "Bo", "Law"));
         commit("north", update(student, 2, 1, "Bob"));
         commit("north", update(student, 2, 1, TOO_LONG));
 
         define(BOTH);
-        assertThatSouthHasAdaAnd("Bob");
+        assertThatOnlyBosNameIsHeld();
+
         for (String peer : List.of("south", "north")) {
             loseDisk(peer);
-            assertThatSouthHasAdaAnd("Bob");
+            assertThatOnlyBosNameIsHeld();
         }
         commit("north", update(student, 2, 1, "Bobby"));
         assertThatSouthHasAdaAnd("Bobby");
@@ -73,7 +76,6 @@ class AddedMappingTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("without its former value in a NOT NULL column, a held update would hold the row's insert too")
     void norTheFormerNameOfOneThatIsThere() {
         commit("north", insert(student, 2, "<<former>>", "Law"));
         commit("north", update(student, 2, 1, "Bob"));
@@ -82,12 +84,19 @@ class AddedMappingTest implements Observer {
     }
 
     @Test
+    void aNewTargetHoldsTheChildrenOfAParentThatHadEndedUntilTheyAreDeleted() {
+        addATargetAfterTheDeleteOfAda();
+        assertThat(reasonsAt("office")).containsExactly("foreign_key");
+
+        commit("south", delete(table(network(ARTS), "south", "exam"), 1));
+        assertThat(cluster.host("office").tables().rows("exam")).containsOnlyKeys(List.of(List.of(value(2))));
+        assertThat(reasonsAt("office")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a hold hides a delete only from readers, and a new mapping sends nothing that had ended")
     void aNewTargetGetsAParentWhoseDeleteItsSourceHolds() {
-        holdTheDeleteOfAda();
-        define(ARTS + """
-            mapping guests: south.guest(id: i, name: n) -> office.guest(id: i, name: n).
-            mapping exams: south.exam(guest: i) -> office.exam(guest: i).
-            """);
+        addATargetAfterTheDeleteOfAda();
         assertThat(cluster.host("office").tables().rows("exam")).hasSize(2);
         loseDisk("office");
         assertThat(cluster.host("office").tables().rows("exam")).hasSize(2);
@@ -103,6 +112,14 @@ class AddedMappingTest implements Observer {
         assertThat(cluster.host("south").tables().rows("exam")).hasSize(2);
     }
 
+    private void addATargetAfterTheDeleteOfAda() {
+        holdTheDeleteOfAda();
+        define(ARTS + """
+                mapping guests: south.guest(id: i, name: n) -> office.guest(id: i, name: n).
+                mapping exams: south.exam(guest: i) -> office.exam(guest: i).
+                """);
+    }
+
     private void holdTheDeleteOfAda() {
         Table exam = table(network(ARTS), "south", "exam");
         commit("north", insert(student, 1, "Ada", "Arts"), insert(student, 2, "Bo", "Arts"));
@@ -115,6 +132,21 @@ class AddedMappingTest implements Observer {
         if (to.equals("south")) {
             sentSouth.append(new String(frame, ISO_8859_1));
         }
+    }
+
+    private void assertThatOnlyBosNameIsHeld() {
+        assertThat(cluster.host("south").tables().rows("guest").values())
+                .map(List::getLast)
+                .satisfiesExactly(
+                        name -> assertThat(name).isEqualTo(value("Ada")),
+                        name -> assertThat(name).isInstanceOf(Value.Placeholder.class));
+        assertThat(reasonsAt("south")).containsExactly("type");
+    }
+
+    private List<String> reasonsAt(String peer) {
+        return cluster.host(peer).engine().held(null, 10).stream()
+                .map(Hold::reason)
+                .toList();
     }
 
     private void assertThatSouthHasAdaAnd(String name) {

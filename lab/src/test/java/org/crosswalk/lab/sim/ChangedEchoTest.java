@@ -9,12 +9,10 @@ import static org.crosswalk.lab.sim.Networks.value;
 import java.util.List;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** South's exam gets its faculty from north, which never sends the exam itself back. South holds north's delete of the student. */
-@Tag("both")
 class ChangedEchoTest {
     private static final String SCHEMA = """
         CREATE TABLE student (id INTEGER PRIMARY KEY, faculty TEXT);

@@ -12,12 +12,10 @@ import java.util.stream.IntStream;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** North gathers a course from west's exams, and sends it on for any one of those. South holds their delete. */
-@Tag("both")
 class ChangedGatheringTest {
     private static final String SCHEMA = """
         CREATE TABLE exam (id INTEGER PRIMARY KEY, course INTEGER, title TEXT);

@@ -35,7 +35,6 @@ class OpenChangesTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("each link follows a change by itself")
     void anOldTransactionWithTwoRoutesComesWhole() {
         commit(row("exam", -1), row("room", -1));
         redefine(WIDE, "north", "east", "south");
@@ -50,14 +49,13 @@ class OpenChangesTest implements Observer {
         assertThat(cluster.host("south").read().rows("exam")).hasSize(1);
     }
 
-    /** Work takes no virtual time, so the pause is counted in reads of the store, beyond those of a change without a constraint. */
+    /** Work takes no virtual time, so the pause is counted in reads of the store. */
     @Test
     @ExpectedToFail("a peer checks all its rows under a new constraint before it answers again")
     void aPeerAnswersBeforeItHasCheckedEveryRowForANewConstraint() {
         int rows = 1_500;
         commit(IntStream.rangeClosed(1, rows).mapToObj(id -> row("memo", id)).toArray(Edit[]::new));
-        long usual = readsBeforeAnAnswerUnder(WIDE, 1);
-        assertThat(readsBeforeAnAnswerUnder(network("CHECK (id <> 0)", "i <> 0"), 2) - usual)
+        assertThat(readsBeforeAnAnswerUnder(network("CHECK (id <> 0)", "i > 0")))
                 .isLessThan(rows);
     }
 
@@ -68,12 +66,12 @@ class OpenChangesTest implements Observer {
         }
     }
 
-    private long readsBeforeAnAnswerUnder(Network next, int exam) {
+    private long readsBeforeAnAnswerUnder(Network next) {
         Host north = cluster.host("north");
         long before = north.disk().reads();
         north.redefine(next);
         north.start();
-        assertThat(cluster.commit("north", null, List.of(row("exam", exam)))).isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.commit("north", null, List.of(row("exam", 1)))).isInstanceOf(Outcome.Committed.class);
         long reads = north.disk().reads() - before;
         redefine(next, "east", "south");
         return reads;

@@ -9,6 +9,7 @@ import static org.crosswalk.lab.sim.Wiretap.VISITORS;
 
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +50,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a repair's past goes to every neighbour, since each may need it as an excuse for a stuck copy")
     void norWhenAMappingFurtherUpIsReplaced() {
         String first =
                 "mapping up: west.student(id: s, note: n, faculty: f) -> north.student(id: s, note: n, faculty: f).\n";
@@ -68,7 +68,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("what a stuck transaction has ended is sent, or the new target would wait for the absent peer")
     void norWhatWasDeletedWhileACampusIsAway() {
         Wiretap net = new Wiretap("", LAW, 1);
         net.insert("north", "student", "ada", "<<deleted>>", "Law");
@@ -90,23 +89,32 @@ class UnselectedValuesTest {
         assertThat(net.sentTo("south")).containsExactly("<<present>>");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRowWhoseDeleteIsHeldOutlastsChangesAndLostDisks(boolean isDeletedEarlierOffline) {
+    /** Had the office been online, south would never have had her. */
+    @Test
+    void anOwnRowIsHeldIfItsParentTurnsOutToHaveEndedBeforeTheMapping() {
         Wiretap net = new Wiretap("", LAW, 1);
-        net.insert("office", "student", "ada", "<<kept>>", "Law");
-        if (isDeletedEarlierOffline) {
-            net.setOffline("office", true);
-            net.commit("office", net.delete("office", "student", "ada"));
-            net.insert("north", "student", "bo", "<<later>>", "Arts");
-        }
+        net.insert("office", "student", "ada", "gone", "Law");
+        net.setOffline("office", true);
+        net.commit("office", net.delete("office", "student", "ada"));
         net.define(LAW);
         net.insert("south", "card", "ada");
-        if (isDeletedEarlierOffline) {
-            net.setOffline("office", false);
-        } else {
-            net.commit("office", net.delete("office", "student", "ada"));
-        }
+
+        net.setOffline("office", false);
+        assertThat(notesAt("south", net)).isEmpty();
+        assertThat(net.host("south").engine().held(null, 10)).map(Hold::reason).containsExactly("foreign_key");
+
+        net.insert("office", "student", "ada", "back", "Law");
+        assertThat(net.host("south").tables().rows("card")).hasSize(1);
+    }
+
+    @Test
+    void aRowWhoseDeleteIsHeldOutlastsChangesAndLostDisks() {
+        Wiretap net = new Wiretap("", LAW, 1);
+        net.insert("office", "student", "ada", "<<kept>>", "Law");
+        net.define(LAW);
+        net.insert("south", "card", "ada");
+        net.commit("office", net.delete("office", "student", "ada"));
+
         for (Runnable event : List.<Runnable>of(
                 () -> net.loseDisk("north"),
                 () -> net.define(LAW.replace("law:", "jurists:")),
@@ -130,7 +138,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a passing fact is sent where it could sway a verdict on a cycle, as a row's existence can")
     void soDoesTheKeyOfARowThatOnlyPassesThroughALaptopsFilter() {
         Wiretap net = new Wiretap(LAPTOP.replace("f = 'Law'", "f = 'Law', n = 'open'"));
         net.insert("north", "student", "<<key>>", "closed", "Law");
@@ -167,7 +174,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a correction outlives its row, and goes wherever that may be by another route")
     void alsoAtARelayThen() {
         assertThat(joinOpensOnADeletedRow(WEST_IN_A_MESH, "office", "north")).containsExactly("<<public>>");
     }
@@ -187,7 +193,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a value that has lost to another origin's travels on, since each receiver ranks for itself")
     void alsoIfAnotherPeerHadReplacedIt() {
         assertThat(filterOpensOnAValueReplacedAt("office")).containsExactly("<<public>>");
     }

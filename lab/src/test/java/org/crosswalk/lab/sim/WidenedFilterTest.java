@@ -10,12 +10,14 @@ import java.util.Map;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** A filter comes to select a row whose later update its target holds. */
 class WidenedFilterTest {
     @Test
-    void theRowShowsWithItsFormerValuesAndTheOthersStay() {
+    void theRowShowsWithoutThatUpdatesValuesAndTheOthersStay() {
         Cluster cluster = new Cluster(upTo("Arts"), 1, Timing.USUAL, new Observer() {});
         Table student = table(upTo("Arts"), "north", "student");
         cluster.startAll();
@@ -33,7 +35,13 @@ class WidenedFilterTest {
         }
         cluster.runUntilQuiet();
         assertThat(cluster.host("south").tables().rows("guest").values())
-                .containsExactly(List.of(value(1), value("Ada"), value(5)), List.of(value(2), value("Bo"), value(5)));
+                .satisfiesExactly(ada -> assertThat(ada).containsExactly(value(1), value("Ada"), value(5)), bo -> {
+                    assertThat(bo.get(1)).isInstanceOf(Value.Placeholder.class);
+                    assertThat(bo).startsWith(value(2)).endsWith(Value.NULL);
+                });
+        assertThat(cluster.host("south").engine().held(null, 10))
+                .map(Hold::reason)
+                .containsExactly("check");
     }
 
     private static Network upTo(String faculty) {

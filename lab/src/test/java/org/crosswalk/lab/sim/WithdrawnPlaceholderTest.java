@@ -24,9 +24,11 @@ class WithdrawnPlaceholderTest implements Observer {
         CREATE TABLE student (passport TEXT PRIMARY KEY, nr INTEGER UNIQUE);
         CREATE TABLE visit (student INTEGER PRIMARY KEY);
         CREATE TABLE visitor (id INTEGER PRIMARY KEY, passport TEXT);
+            CREATE TABLE stay (student INTEGER PRIMARY KEY);
         """, """
         mapping a: office.applicant(id: s) -> north.student(passport: p, nr: s).
         mapping b: north.student(nr: s, passport: p), north.visit(student: s) -> south.visitor(id: s, passport: p).
+            mapping c: north.student(nr: s, passport: p), north.stay(student: s) -> south.student(nr: s, passport: p).
         """, "office", "north", "south");
     private final Table visit = Networks.table(network, "north", "visit");
     private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
@@ -52,10 +54,19 @@ class WithdrawnPlaceholderTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("bindings follow a placeholder to every neighbour that has ever had it")
     void norThatOfOneWhoHasLeft() {
         commit("north", insert(visit, 1));
         commit("north", delete(visit, 1));
+        fillInThePassport();
+        assertThat(isPassportSent).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("the neighbour may have entered rows of its own under that key, and those must follow the real id")
+    void norIfItWasHerKeyThere() {
+        Table stay = Networks.table(network, "north", "stay");
+        commit("north", insert(stay, 1));
+        commit("north", delete(stay, 1));
         fillInThePassport();
         assertThat(isPassportSent).isFalse();
     }

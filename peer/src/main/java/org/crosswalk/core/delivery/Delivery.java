@@ -70,7 +70,7 @@ public final class Delivery {
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
         withdrawals = new Withdrawals(batch, links, outboxes.trees);
-        greetings = new Greetings(plan.self, batch, meta, pages, deposits, outboxes, taker);
+        greetings = new Greetings(plan, batch, meta, pages, deposits, outboxes, taker);
         reader = new FrameReader(this, greetings, plan, meta);
         writer = new FrameWriter(this, meta, limits, strain);
     }

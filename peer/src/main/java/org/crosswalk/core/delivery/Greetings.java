@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.lineage.Runs;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
@@ -11,6 +12,7 @@ import org.crosswalk.value.Tau;
 /** Begins and ends connections, and finds out at each hello whether either end has lost its disk. */
 final class Greetings {
     private final int self;
+    private final long firstDefinition;
     private final Batch batch;
     private final Meta meta;
     private final Pages pages;
@@ -21,8 +23,15 @@ final class Greetings {
     private boolean hasMetNeighbour;
 
     Greetings(
-            int self, Batch batch, Meta meta, Pages pages, Deposits deposits, Outboxes outboxes, Delivery.Taker taker) {
-        this.self = self;
+            Plan plan,
+            Batch batch,
+            Meta meta,
+            Pages pages,
+            Deposits deposits,
+            Outboxes outboxes,
+            Delivery.Taker taker) {
+        self = plan.self;
+        firstDefinition = plan.atlas.numbers.firstFingerprint();
         this.batch = batch;
         this.meta = meta;
         this.pages = pages;
@@ -56,6 +65,7 @@ final class Greetings {
 
     Hello hello(Link link) {
         return new Hello(
+                firstDefinition,
                 link.edition,
                 meta.life,
                 meta.run,
@@ -70,9 +80,10 @@ final class Greetings {
     }
 
     void take(Link link, Hello hello, long nowMs) {
-        link.isChanged |= !hello.edition().equals(link.heardEdition);
-        link.heardEdition = hello.edition();
-        if (!hello.edition().equals(link.edition)) {
+        Tau edition = hello.firstDefinition() == firstDefinition ? hello.edition() : Tau.NEVER;
+        link.isChanged |= !edition.equals(link.heardEdition);
+        link.heardEdition = edition;
+        if (!edition.equals(link.edition)) {
             return;
         }
         meta.clock = Math.max(meta.clock, hello.clock());

@@ -8,6 +8,7 @@ import org.crosswalk.value.Tau;
 /**
  * The first frame of a connection. It is said again when its sender's life, or what it has put off, changes.
  *
+ * @param firstDefinition its fingerprint. A peer that had missed a change before it was upgraded has another
  * @param yourLife the addressee's life, as far as the sender knows
  * @param taken the last of that life's messages that the sender has taken
  * @param yourRun with {@code yourSerial}, the latest state of the addressee's disk that the sender has heard of
@@ -15,6 +16,7 @@ import org.crosswalk.value.Tau;
  * @param owed the messages that are taken and not done
  */
 record Hello(
+        long firstDefinition,
         Tau edition,
         long life,
         long run,
@@ -34,6 +36,7 @@ record Hello(
     byte[] encode() {
         Encoder out = new Encoder()
                 .octet(KIND)
+                .fixed64(firstDefinition)
                 .tau(edition)
                 .number(life)
                 .number(run)
@@ -50,6 +53,7 @@ record Hello(
     /** From after the first byte. */
     static Hello read(Decoder in) {
         return new Hello(
+                in.fixed64(),
                 in.tau(),
                 in.number(),
                 in.number(),

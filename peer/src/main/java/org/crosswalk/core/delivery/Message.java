@@ -45,6 +45,8 @@ public record Message(
 
     /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
     public static final int REWRITE = 32, PACED = 7 * REWRITE;
+    /** It follows from an edition that drops rows. The corrections that it takes back stay at their homes. */
+    public static final int DROPS = 256;
 
     /** What the sender needs of an encoded message. {@code named} has the stamps of all transactions that it has something of. */
     record Envelope(Tau wave, Tau launched, List<Tau> named) {
@@ -82,11 +84,11 @@ public record Message(
 
     /** The link on which it, or what caused it, was last stuck; or 0. */
     public static int via(int flags) {
-        return flags >> 8;
+        return flags >> 9;
     }
 
     Message lateOn(int link) {
-        return new Message((flags & 255) | (link << 8), wave, launched, rests, changes, note);
+        return new Message((flags & 511) | (link << 9), wave, launched, rests, changes, note);
     }
 
     /** What the messages that it causes inherit. */

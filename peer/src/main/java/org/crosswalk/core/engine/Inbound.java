@@ -125,7 +125,8 @@ final class Inbound implements Delivery.Taker {
         Arrival.Kind kind =
                 isRecovering ? Arrival.Kind.SUPPLY : cause.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE;
         Arrival arrival = new Arrival(core.gate, core.replay, cause.wave(), kind, Message.via(cause.flags()));
-        Firing firing = core.replay.apply(changes, arrival);
+        Firing firing =
+                KeptCorrections.during(core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing));
         arrival.restsOn(rests);
         core.gate.file(arrival, !isRecovering);
         if (isRecovering) {

@@ -15,6 +15,10 @@ record RepairWorker(Core core) implements Recovery.Worker {
         changes.stream()
                 .flatMap(change -> Arrays.stream(change.key))
                 .forEach(value -> core.idBlocks.noteEntered(value, core.batch));
+        changes.stream().filter(Change::isLateStart).forEach(start -> LateStarts.note(core.batch, start));
+        if (changes.removeIf(Change::isLateStart)) {
+            core.plan.startLate(LateStarts.all(core.batch));
+        }
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a disk remembers of the last edition that it was opened with.
  *
- * @param fingerprint of the numbers that the editions up to it have given out
+ * @param fingerprint of its meaning, and of the numbers that the editions up to it have given out
  * @param indexes for each kind of item, what its numbered indexes are by
  */
 record TakenEdition(Tau stamp, long fingerprint, List<List<String>> indexes) {
@@ -69,8 +69,9 @@ record TakenEdition(Tau stamp, long fingerprint, List<List<String>> indexes) {
                 .filter(edition -> edition.since().equals(stamp)
                         && Atlas.of(edition).numbers.fingerprint() == fingerprint)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "this peer's data was written under a definition that its network folder has not had."
-                                + " Copy .applied from a folder of this network that is up to date"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException(
+                                "this peer's data was written under a definition that its network folder has not had."
+                                        + " Copy .applied from a folder of this network that is up to date, or if that is lost take back the folder's edits"));
     }
 }

@@ -287,7 +287,7 @@ public final class ThirdEngine implements Engine {
 
     /** For the serial check, between turns. */
     public void enter(Tau stamp, byte[] logged) {
-        enter(stamp, Change.readLogged(plan, stamp, logged), null);
+        enter(stamp, Change.readEntry(plan, stamp, logged), null);
     }
 
     /** Between turns: runs an own transaction that has been acknowledged already. Its stamp is after all that are logged. */

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.meaning.Concern;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -20,6 +21,7 @@ import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.engine.Identity;
+import org.crosswalk.network.Edition;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ final class Uptake {
     private final Plan before;
 
     private final Concern concern;
+    /** What the first wave is to log. */
+    private final List<Change> toLog = new ArrayList<>();
 
     Uptake(Core core, Identity identity) {
         this.core = core;
@@ -69,6 +73,13 @@ final class Uptake {
         if (!latest.equals(taken)) {
             latest.write(core.batch);
         }
+        if (startsLate()) {
+            Tau start = Edition.stampAfter(core.meta.clock);
+            toLog.add(Change.lateStart(plan, concern.firstAddition(), start));
+            LateStarts.note(core.batch, toLog.getFirst());
+            core.meta.clock = start.clock();
+        }
+        plan.startLate(LateStarts.all(core.batch));
         core.meta.clock = Math.max(core.meta.clock, latest.stamp().clock());
         if (before == plan) {
             return;
@@ -83,18 +94,25 @@ final class Uptake {
         List<Link> retired = core.delivery.links.stream()
                 .filter(link -> link.isClosed && before.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
                 .toList();
-        if (!concern.speakers().isEmpty() || !retired.isEmpty() || core.replay.hasGuessed()) {
-            launch(retired);
+        List<Change> withoutAWay = KeptCorrections.withoutAWay(core);
+        if (!concern.speakers().isEmpty() || !retired.isEmpty() || core.replay.hasGuessed() || !withoutAWay.isEmpty()) {
+            launch(retired, withoutAWay);
         }
     }
 
-    private void launch(List<Link> retired) {
+    private boolean startsLate() {
+        return core.meta.clock > concern.firstAddition().clock()
+                && !LateStarts.all(core.batch).containsKey(concern.firstAddition());
+    }
+
+    private void launch(List<Link> retired, List<Change> withoutAWay) {
         core.isFollowingEdition = true;
         concern.withdrawn()
                 .forEach((peer, mappings) -> core.delivery.withdrawals.note(core.delivery.link(peer), mappings));
         Map<Set<Integer>, List<Key>> speakers = speakersByAwaitedOrigins();
-        runWave(retired, Objects.requireNonNullElse(speakers.remove(Set.of()), List.of()));
-        speakers.values().forEach(some -> runWave(List.of(), some));
+        toLog.addAll(withoutAWay);
+        runWave(retired, withoutAWay, Objects.requireNonNullElse(speakers.remove(Set.of()), List.of()));
+        speakers.values().forEach(some -> runWave(List.of(), List.of(), some));
         core.delivery.saveLinks();
     }
 
@@ -120,24 +138,30 @@ final class Uptake {
                 .collect(Collectors.toSet());
     }
 
-    private void runWave(List<Link> retired, List<Key> speakers) {
+    private void runWave(List<Link> retired, List<Change> retractions, List<Key> speakers) {
         Tau wave = core.clock.forEdition();
         Debt root = core.delivery.outboxes.newRoot(wave);
-        List<Change> adopted = new ArrayList<>();
+
         for (Link link : retired) {
             core.delivery.close(link);
             if (plan.atlas.numbers.fate(link.peer) == Fate.DROPPED) {
                 core.jobs.sweep(link, root, wave);
             } else if (!core.isRestored) {
-                adopted.addAll(eventsFrom(link));
+                toLog.addAll(eventsFrom(link));
             }
         }
         // Also if it is empty, since only what is logged is sealed.
-        core.log(wave, adopted, null);
+        core.log(wave, toLog, null);
+        toLog.clear();
+        if (!retractions.isEmpty()) {
+            core.apply(retractions, Set.of(), wave, 0, root);
+        }
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
-        Firing firing = core.replay.step(speakers, from(), arrival);
+        int flags = concern.drops() ? Message.DROPS : 0;
+        Firing firing =
+                KeptCorrections.during(core, flags, arrival, filing -> core.replay.step(speakers, from(), filing));
         core.gate.file(arrival, true);
-        core.jobs.fire(firing, root, 0, wave, 0);
+        core.jobs.fire(firing, root, flags, wave, 0);
         core.delivery.outboxes.announce(root);
     }
 

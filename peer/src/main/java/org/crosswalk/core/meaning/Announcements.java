@@ -46,14 +46,17 @@ final class Announcements {
         }
     }
 
-    /** Placeholders travel as they are spelled. What they stand for follows to each neighbour that was ever shown one. */
+    /**
+     * Placeholders travel as they are spelled, and what they stand for follows: for an id always, and else while a match selects it.
+     * After that the neighbour keeps what it has been told, for as long as that is true.
+     */
     void tellBindings() {
         for (int i = 0; i < speaker.told().size(); i++) {
             Said.Told one = speaker.told().get(i);
             if (rel.naming != null && txn.isOld()) {
                 tables.binding.spellings(one.placeholder()).stream()
                         .filter(Unknown.SHARED::is)
-                        .forEach(old -> speaker.tell(one.peer(), old));
+                        .forEach(old -> tellLike(one, old));
             }
             int place = Route.place(plan.atlas.idOfBindings(one.peer()), Binding.OFFER);
             List<Cell> offers = rel
@@ -61,12 +64,24 @@ final class Announcements {
                     .front(tables.world.about(one.placeholder(), () -> tables.binding.offers(one.placeholder())))
                     .stream()
                     .filter(offer -> !offer.route().wasIn(place))
+                    .filter(offer -> !offer.value().isReal() || speaker.stillShows(one) || hasTold(one, offer.value()))
                     .map(offer -> offer.by(offer.route().plus(place), offer.taint()))
                     .toList();
             if (!offers.isEmpty()) {
                 speaker.bind(one.peer(), one.placeholder(), Binding.OFFER, Cell.chain(offers), 0);
-                offers.forEach(offer -> speaker.tell(one.peer(), offer.value()));
+                offers.forEach(offer -> tellLike(one, offer.value()));
             }
         }
+    }
+
+    private void tellLike(Said.Told one, Value other) {
+        speaker.tell(new Said.Told(one.peer(), other, one.isId()), speaker.stillShows(one));
+    }
+
+    private boolean hasTold(Said.Told one, Value meant) {
+        return speaker.memory.stream()
+                .anyMatch(given -> given.peer() == one.peer()
+                        && given.head() == Plan.SCOUT
+                        && Plan.valuesOf(given.claim()).contains(meant));
     }
 }

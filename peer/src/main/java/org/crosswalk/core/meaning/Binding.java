@@ -150,7 +150,8 @@ public final class Binding {
                 OFFER);
     }
 
-    private @Nullable Rel owner(Value id) {
+    @Nullable
+    Rel owner(Value id) {
         for (Rel rel : plan.owners) {
             for (Value spelling : unbound().spellings(id)) {
                 State state = world.state(rel, List.of(spelling));

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -47,6 +50,8 @@ public record Claim(
     static final int MENTION = 32;
     /** It is a {@link Deduction}. */
     static final int DEDUCED = 64;
+    /** In a patch: it is a {@link KeptCorrection}. */
+    public static final int KEPT = 1024;
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
@@ -107,6 +112,22 @@ public record Claim(
             last = cell == null ? last : Tau.max(last, cell.author());
         }
         return last.isBefore(Tau.stamp(2, 0)) ? tau.txn() : ends ? Tau.stamp(last.clock(), Tau.EDITIONS) : last;
+    }
+
+    /**
+     * A start or a change in parts: one for the row's insert, and a change for each later writer of its cells. An edition gives them apart, so
+     * that a hold of one update hides only its own values.
+     */
+    public SortedMap<Tau, Claim> byWriter(Tau insert) {
+        SortedMap<Tau, Claim> parts = new TreeMap<>(Map.of(insert, withCells(new Cell[cells.length])));
+        for (int c = 0; c < cells.length; c++) {
+            if (cells[c] != null) {
+                parts.computeIfAbsent(Tau.max(insert, cells[c].author()), _ -> patch(birth, 0, new Cell[cells.length]))
+                                .cells[c] =
+                        cells[c];
+            }
+        }
+        return parts;
     }
 
     /** Whether readers can see what it gives. */

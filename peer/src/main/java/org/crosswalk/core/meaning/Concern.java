@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
@@ -47,7 +48,8 @@ public final class Concern {
     /** Whether other transactions may have to be held. */
     public boolean rechecks() {
         return rereads
-                || anyKind((old, now) -> !old.table.checks().equals(now.table.checks()))
+                || anyKind((old, now) -> !old.table.checks().equals(now.table.checks())
+                        || !old.table.uniques().equals(now.table.uniques()))
                 || !strictOrder(before).equals(strictOrder(after));
     }
 
@@ -69,15 +71,31 @@ public final class Concern {
     /** By peer: the numbers of the mappings that have selected something for it which they no longer do, not even in the past. */
     public Map<Integer, BitSet> withdrawn() {
         Map<Integer, BitSet> withdrawn = new HashMap<>();
-        for (Wiring.Wired old : before.wiring.all) {
-            if (old.peer() != after.self
-                    && after.wiring.all.stream().noneMatch(now -> isSame(old.version(), now.version()))) {
-                withdrawn
+        dropped()
+                .filter(old -> old.peer() != after.self)
+                .forEach(old -> withdrawn
                         .computeIfAbsent(old.peer(), _ -> new BitSet())
-                        .set(old.version().number());
-            }
-        }
+                        .set(old.version().number()));
         return withdrawn;
+    }
+
+    /** Whether one of this peer's mappings is dropped, or narrowed. */
+    public boolean drops() {
+        return dropped().findAny().isPresent();
+    }
+
+    /** The first of the editions that has this peer send by a new text, or never. */
+    public Tau firstAddition() {
+        return after.wiring.all.stream()
+                .filter(now -> now.peer() != after.self)
+                .map(now -> now.version().from())
+                .filter(before.network.since()::isBefore)
+                .reduce(Tau.NEVER, Tau::min);
+    }
+
+    private Stream<Wiring.Wired> dropped() {
+        return before.wiring.all.stream()
+                .filter(old -> after.wiring.all.stream().noneMatch(now -> isSame(old.version(), now.version())));
     }
 
     private static boolean isSame(Version one, Version other) {
@@ -125,10 +143,8 @@ public final class Concern {
                 rule.added,
                 rule.changed,
                 rule.mapping.text(),
-                // Placeholders are named after these.
-                rule.mapping.name(),
-                rule.mapping.variables(),
                 rule.driver,
+                Arrays.stream(rule.tables).mapToObj(atlas::isKeyDropped).toList(),
                 atlas.isCyclic(rule),
                 atlas.recursion.inventions.mayNotEnd(rule)));
         rule.targets.forEach(target -> facts.add(facts(target, atlas)));

@@ -88,7 +88,9 @@ record Derivation(
         List<Value> key = isOwn ? witness.storedKey() : part.key();
         boolean isOpen = true;
         for (int i = 0; i < key.size(); i++) {
-            isOpen &= !key.get(i).isReal() || match.join().isKeySelected[atom][i];
+            isOpen &= !key.get(i).isReal()
+                    || (match.join().isKeySelected[atom][i]
+                            && !speaker.plan.atlas.isKeyDropped(target.rule.tables[atom]));
         }
         return new Home(
                 target.rule.tables[atom],

@@ -40,6 +40,11 @@ final class Directory {
         }
         if (plan.owners.contains(rel) && Unknown.canBeBound(spelled)) {
             reportLostFills(row);
+        } else if (rel.isBindings
+                && !world.sibling(rel, speaker.key).marks.isEmpty()
+                && unbound.binding.owner(spelled) == null) {
+            // Its row never was, as after a mapping has been dropped.
+            reportLost(spelled);
         }
     }
 
@@ -277,13 +282,17 @@ final class Directory {
                     && (fills.getLast().stamp().isAfter(ghost.left)
                             || new Orphans(unbound).goesOnElsewhere(rel, ghost)
                             || (row != null && row.life().births.any(ghost.births::has)))) {
-                speaker.bind(
-                        plan.self,
-                        id,
-                        Binding.LOST,
-                        Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
-                        speaker.source(Binding.LOST));
+                reportLost(id);
             }
         }
+    }
+
+    private void reportLost(Value id) {
+        speaker.bind(
+                plan.self,
+                id,
+                Binding.LOST,
+                Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
+                speaker.source(Binding.LOST));
     }
 }

@@ -46,6 +46,10 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, bo
         return ((table * 31 + birth.hashCode()) * 31 + key.hashCode()) * 31 + Boolean.hashCode(isOriginal);
     }
 
+    boolean isOpen() {
+        return !Seal.isSealed(key) && key.stream().anyMatch(Value::isReal);
+    }
+
     Home asSource() {
         return isOriginal ? new Home(table, birth, key, false) : this;
     }

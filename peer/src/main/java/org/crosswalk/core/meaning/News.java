@@ -200,9 +200,15 @@ final class News {
             cells.removeIf(cell -> Unknown.BLANK.is(cell.value()));
         }
         if (ghost != null) {
+            // A correction of a row that lives on at home has not ended, however long ago its copy left.
+            Tau since = isReturn && !ghost.isDead && !ghost.isDeleted
+                    ? Tau.NONE
+                    : speaker.plan.start(rule.changed, target.peer);
             cells.removeIf(cell -> !isKept(cell, formula)
-                    || (Tau.max(ghost.left, cell.age()).isBefore(rule.changed) && !speaker.hasSent(target.peer, cell)));
-            cells.addAll(isReturn || ghost.left.isBefore(rule.added) ? List.of() : translation.undoneSince(formula));
+                    || (Tau.max(ghost.left, cell.age()).isBefore(since) && !speaker.hasSent(target.peer, cell)));
+            if (!isReturn && ghost.left.isAtLeast(speaker.plan.start(rule.added, target.peer))) {
+                cells.addAll(translation.undoneSince(formula));
+            }
         }
         if (!cells.isEmpty()) {
             said.computeIfAbsent(to, _ -> new Cell[target.formulas.length])[formula.column()] = Cell.chain(

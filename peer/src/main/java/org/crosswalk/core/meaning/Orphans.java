@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosswalk.value.Value;
 
 /** Finds the own edits that have lost their row. */
@@ -22,7 +23,9 @@ final class Orphans {
     List<Mark> under(Rel rel, List<Value> key) {
         State state = world.state(rel, key);
         if (rel.isBindings) {
-            return plan.owners.stream().allMatch(owner -> isAbsent(owner, key)) ? Binding.lostFills(state) : List.of();
+            return plan.owners.stream().allMatch(owner -> isAbsent(owner, key)) && !isOfAnotherColumn(key.getFirst())
+                    ? Binding.lostFills(state)
+                    : List.of();
         }
         return state.strays(rel).stream()
                 .filter(mark -> state.lives(rel).stream()
@@ -54,6 +57,16 @@ final class Orphans {
                                                 && later.life().left.isAfter(ghost.life().left)
                                                 && Tables.contains(
                                                         tables.ghost(rel, later).parts(), ghost))));
+    }
+
+    /** Whether a placeholder is the id of no row, but some row has it or has had it. */
+    private boolean isOfAnotherColumn(Value placeholder) {
+        return binding.owner(placeholder) == null
+                && plan.tables.stream()
+                        .anyMatch(rel -> IntStream.range(0, rel.width)
+                                .anyMatch(column -> rel.mayBeUnknown[column]
+                                        && !tables.keys(rel.access(List.of(column)), List.of(placeholder))
+                                                .isEmpty()));
     }
 
     private boolean isAbsent(Rel rel, List<Value> key) {

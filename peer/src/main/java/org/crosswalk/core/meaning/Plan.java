@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,6 +64,8 @@ public final class Plan {
     public final Rel.Access byBoundValue;
     /** For each table, its items with an own correction that has found no row. Last come the bindings with a lost fill. */
     public final List<Rel.Access> strays = new ArrayList<>();
+    /** For each table, its items with a {@link KeptCorrection}. */
+    public final List<Rel.Access> keptCorrections = new ArrayList<>();
     /** The tables whose key is an id that may be a placeholder. */
     public final List<Rel> owners = new ArrayList<>();
 
@@ -78,6 +81,8 @@ public final class Plan {
     private final Map<String, Rel> byName = new HashMap<>();
     /** By the stamp from which they run. */
     private final NavigableMap<Tau, Rules> rules = new TreeMap<>();
+    /** By the stamp of an edition that this peer took when its clock was already past that: the clock of that moment. */
+    private final NavigableMap<Tau, Tau> lateStarts = new TreeMap<>();
     /** Those of all times together. */
     private final Rules ever;
 
@@ -92,7 +97,7 @@ public final class Plan {
     public Plan(Network network, String name, byte[] networkKey, byte[] peerKey, List<List<String>> indexes) {
         this.network = network;
         tags = new Tags(networkKey, peerKey);
-        seal = new Seal(tags, networkKey, peerKey);
+        seal = new Seal(tags, peerKey);
         atlas = Atlas.of(network);
         oldNames = new OldNames(network.editions().getFirst(), networkKey);
         mappings = atlas.numbers.mappings();
@@ -173,6 +178,9 @@ public final class Plan {
                 unique.forEach(column -> rel.isRead[column] = true);
             }
         }
+        keptCorrections.add(
+                rel.listing("kept", state -> KeptCorrection.isIn(state.inputs) ? List.of(Value.NULL) : List.of()));
+        keptCorrections.getLast().isWatched = false;
         strays.add(rel.listing("strays", state -> state.strays(rel).isEmpty() ? List.of() : List.of(Value.NULL)));
         strays.getLast().isWatched = false;
     }
@@ -212,21 +220,43 @@ public final class Plan {
                 .forEach(column -> rel.access(List.of(column)));
     }
 
+    /** Only before any speaker has run towards another peer. */
+    public void startLate(SortedMap<Tau, Tau> byEdition) {
+        lateStarts.clear();
+        byEdition.forEach((edition, start) -> lateStarts.put(edition, Tau.max(start, start(edition, -1))));
+        dateRules();
+    }
+
+    /** From when an edition counts for what is sent to a peer. */
+    Tau start(Tau edition, int peer) {
+        return peer != self && lateStarts.floorEntry(edition) instanceof Map.Entry<Tau, Tau> late
+                ? Tau.max(edition, late.getValue())
+                : edition;
+    }
+
     private void dateRules() {
+        rules.clear();
         wiring.all.stream()
-                .flatMap(rule -> Stream.of(rule.version().from(), rule.version().until()))
+                .flatMap(rule -> Stream.of(from(rule), until(rule)))
                 .filter(stamp -> !stamp.equals(Tau.NEVER))
                 .forEach(stamp -> rules.computeIfAbsent(stamp, this::rulesFrom));
         rules.computeIfAbsent(Tau.NONE, this::rulesFrom);
     }
 
+    private Tau from(Wiring.Wired rule) {
+        return start(rule.version().from(), rule.peer());
+    }
+
+    private Tau until(Wiring.Wired rule) {
+        return start(rule.version().until(), rule.peer());
+    }
+
     private Rules rulesFrom(Tau stamp) {
         Rules running = new Rules(self, rels.size());
         for (Wiring.Wired rule : wiring.all) {
-            if (rule.version().runsAt(stamp)) {
+            if (stamp.isAtLeast(from(rule)) && stamp.isBefore(until(rule))) {
                 running.add(rule);
-            } else if (rule.version().fate() == Fate.KEPT
-                    && stamp.isAtLeast(rule.version().until())) {
+            } else if (rule.version().fate() == Fate.KEPT && stamp.isAtLeast(until(rule))) {
                 running.keep(rule);
             }
         }
@@ -245,7 +275,8 @@ public final class Plan {
     /** Whether an item can have anything to say to its own peer. */
     public boolean speaksHere(Rel rel, List<Value> key, State state) {
         if (rel.isBindings) {
-            return Binding.found(state.live(rel)).size() > (Unknown.isNameless(key.getFirst()) ? 0 : 1);
+            return !state.marks.isEmpty()
+                    || Binding.found(state.live(rel)).size() > (Unknown.isNameless(key.getFirst()) ? 0 : 1);
         }
         if (rel == keyedEdits || ever.anyLocal(rel) || (rel.naming != null && Unknown.canBeBound(key.getFirst()))) {
             return true;

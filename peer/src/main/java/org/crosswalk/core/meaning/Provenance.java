@@ -56,7 +56,7 @@ final class Provenance {
             homes.replaceAll(Home::asSource);
         }
         if (!target.keepsKeys) {
-            homes.replaceAll(one -> one.withKey(speaker.plan.seal.closeForItsPeer(one.key())));
+            hideKeys(homes);
         }
         if (!guards().isEmpty()) {
             homes.add(new Home(Home.GUARDS, Tau.NONE, guards(), false));
@@ -65,6 +65,12 @@ final class Provenance {
         Tau latest = latest();
         Cell support = exists.by(translation.extend(route, target.gathers).plus(target.place()), taint);
         return new Claim(to.birth(), support, homes, latest, depth(), flags(to, taint, latest), Tau.NONE, cells);
+    }
+
+    /** Only its own peer can seal a key. Another's is still open only until that peer has the edition, and no return finds it till then. */
+    private void hideKeys(List<Home> homes) {
+        homes.removeIf(one -> one.isOpen() && !atlas.isTableOf(speaker.plan.self, one.table()));
+        homes.replaceAll(one -> one.isOpen() ? one.withKey(speaker.plan.seal.close(one.key())) : one);
     }
 
     private Taint taint() {

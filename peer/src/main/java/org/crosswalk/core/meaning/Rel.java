@@ -362,7 +362,6 @@ public final class Rel {
                 canMove,
                 hasRows && atlas.recursion.isAround(id),
                 table.columns().subList(0, columns),
-                table.uniques(),
                 table.foreignKeys(),
                 marked(mayBeUnknown),
                 marked(isCircling));
@@ -372,6 +371,7 @@ public final class Rel {
     Object speaking() {
         return List.of(
                 marked(isRead),
+                table.uniques(),
                 isEager,
                 soleSources,
                 IntStream.range(0, width)

@@ -37,7 +37,8 @@ public record Said(
         int withheld,
         int lag) {
 
-    public record Told(int peer, Value placeholder) {}
+    /** An id went into a key or a reference, so the peer may have entered rows of its own under it. */
+    public record Told(int peer, Value placeholder, boolean isId) {}
 
     /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}. */
     public interface Sink {
@@ -146,7 +147,7 @@ public record Said(
                 packing.write(out.fixed32(given.line()).fixed32(given.source()), given.claim());
             }
         }
-        return out.list(told, one -> out.number(one.peer).value(one.placeholder))
+        return out.list(told, one -> out.number(one.peer).value(one.placeholder).flag(one.isId))
                 .taus(lapses.stream().toArray(Tau[]::new));
     }
 
@@ -167,7 +168,7 @@ public record Said(
                 in.list(given),
                 in.list(given),
                 in.list(given),
-                in.list(() -> new Told(in.integer(), in.value())),
+                in.list(() -> new Told(in.integer(), in.value(), in.flag())),
                 new Stamps(in.taus()),
                 stoppedAt,
                 flips & 63,

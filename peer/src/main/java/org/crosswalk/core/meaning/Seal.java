@@ -14,19 +14,16 @@ import org.crosswalk.value.Value;
  * by which any peer can test it for equality; and the encrypted key, for when a return is addressed to it.
  */
 public final class Seal {
-    /** Begins the text of a key that a relay has sealed. It is no letter of Base64. */
-    private static final String BY_A_RELAY = "!";
+
     /** The tag is tested only against the one key that a mapping computes for the same row, so 41 bits are plenty. */
     private static final int UNUSED_TAG_BITS = 23;
 
     private final Tags tags;
     private final SivCipher own;
-    private final SivCipher ofRelays;
 
-    Seal(Tags tags, byte[] networkKey, byte[] peerKey) {
+    Seal(Tags tags, byte[] peerKey) {
         this.tags = tags;
         own = new SivCipher(peerKey, "keys of homes");
-        ofRelays = new SivCipher(networkKey, "keys of homes");
     }
 
     public static boolean isSealed(List<Value> key) {
@@ -38,24 +35,11 @@ public final class Seal {
 
     /** For a key of this peer's, which only this peer can open. */
     List<Value> close(List<Value> key) {
-        return close(key, own, "");
-    }
-
-    /**
-     * For a relay that was sent another peer's key, and does not select it. The two share only the network's key, so a peer further on that
-     * runs other code could open this. See journal/third-secrets.md.
-     */
-    List<Value> closeForItsPeer(List<Value> key) {
-        return isSealed(key) || key.stream().noneMatch(Value::isReal) ? key : close(key, ofRelays, BY_A_RELAY);
-    }
-
-    private List<Value> close(List<Value> key, SivCipher cipher, String mark) {
-        byte[] encrypted =
-                cipher.encrypt(Batch.NOTHING, new Encoder().tuple(key).toBytes());
+        byte[] encrypted = own.encrypt(Batch.NOTHING, new Encoder().tuple(key).toBytes());
         return List.of(
                 Value.NULL,
                 tag(usual(key)),
-                new Value.Text(mark + Base64.getEncoder().withoutPadding().encodeToString(encrypted)));
+                new Value.Text(Base64.getEncoder().withoutPadding().encodeToString(encrypted)));
     }
 
     /** One that is not this peer's stays sealed, and so finds no row. */
@@ -64,9 +48,7 @@ public final class Seal {
             return key;
         }
         String text = ((Value.Text) key.get(2)).value();
-        boolean isByARelay = text.startsWith(BY_A_RELAY);
-        return (isByARelay ? ofRelays : own)
-                .decrypt(Batch.NOTHING, Base64.getDecoder().decode(isByARelay ? text.substring(1) : text))
+        return own.decrypt(Batch.NOTHING, Base64.getDecoder().decode(text))
                 .map(bytes -> new Decoder(bytes).tuple())
                 .orElse(key);
     }

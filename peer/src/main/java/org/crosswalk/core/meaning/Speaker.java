@@ -57,6 +57,7 @@ public final class Speaker {
     private final List<Given> names = new ArrayList<>();
     private final List<Given> erasures = new ArrayList<>();
     private List<Said.Told> told = List.of();
+    private List<Said.Told> shown = List.of();
     private List<Given> frozen = List.of();
     private int stoppedAt = -1;
     private int standing;
@@ -142,6 +143,7 @@ public final class Speaker {
         claims = new ArrayList<>();
         places.clear();
         names.clear();
+        shown = List.of();
         hasRecalled = false;
         stoppedAt = -1;
         frozen.forEach(this::give);
@@ -226,13 +228,16 @@ public final class Speaker {
                 Claim.patch(Binding.BIRTH, 0, cells)));
     }
 
-    void tell(int peer, Value value) {
-        if (Unknown.canBeBound(value)
-                && peer != plan.self
-                && !isErasing
-                && !told.contains(new Said.Told(peer, value))) {
-            told = State.plus(told, new Said.Told(peer, value));
+    /** @param isShown whether a match selects the value now, and has not only done so before */
+    void tell(Said.Told one, boolean isShown) {
+        if (Unknown.canBeBound(one.placeholder()) && one.peer() != plan.self && !isErasing) {
+            told = told.contains(one) ? told : State.plus(told, one);
+            shown = !isShown || stillShows(one) ? shown : State.plus(shown, one);
         }
+    }
+
+    boolean stillShows(Said.Told one) {
+        return one.isId() || shown.contains(one);
     }
 
     /** Of two matches that give one claim, the shallower support counts, and then the later values. */

@@ -91,6 +91,9 @@ public final class State {
             }
             default -> next.edit(rel, body);
         }
+        if (!body.exists() && next.inputs.size() > 1) {
+            next.inputs = KeptCorrection.lessRepeated(next.inputs);
+        }
         return next;
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.FirstText;
 import org.crosswalk.core.program.Inventions;
 import org.crosswalk.core.program.Recursion;
 import org.crosswalk.core.program.Rule;
@@ -91,7 +92,9 @@ final class Terms {
                 }
                 return inventions[slot];
             } else if (derivation.input(target.spots[slot], instead).value() instanceof Value.Placeholder spelled) {
-                speaker.tell(target.peer, tables.binding.local(spelled));
+                boolean isId = atom.table().key().contains(column) || Rule.isReference(atom.table(), column);
+                speaker.tell(
+                        new Said.Told(target.peer, tables.binding.local(spelled), isId), derivation.ghost() == null);
                 return tables.binding.local(spelled);
             }
         }
@@ -138,14 +141,17 @@ final class Terms {
 
     /** What is invented for rows of an earlier release keeps the name that it had there. Null for any others. */
     private @Nullable Value oldName(int slot, Stream<Integer> atoms) {
-        if (!atoms.allMatch(atom -> match.rows()[atom].life().birth.isOld())) {
+        if (!atoms.allMatch(atom -> match.rows()[atom].life().birth.isOld())
+                || !(rule.firstText(slot) instanceof FirstText first)) {
             return null;
         }
         Value name = speaker.plan.oldNames.ofVariable(
-                rule.mapping,
-                slot,
-                (atom, column) -> tables.binding.local(
-                        derivation.read(new Spot(atom, column)).getFirst().value()));
+                first.mapping(),
+                first.variable(),
+                (atom, column) -> tables.binding.local(derivation
+                        .read(new Spot(first.atoms().get(atom), column))
+                        .getFirst()
+                        .value()));
         return Unknown.NAMED.is(name)
                 ? (rule.naming(slot).isEmpty() ? name : Unknown.CODE.like(name, 0))
                 : name instanceof Value.Null ? null : name;
@@ -154,11 +160,11 @@ final class Terms {
     private Encoder identify(Encoder out, int atom) {
         Image row = match.rows()[atom];
         row.parts().getFirst().key().forEach(value -> out.value(tables.binding.local(value)));
-        return out.number(row.rel().table.name().hashCode()).tau(row.life().birth);
+        return out.number(row.rel().id).tau(row.life().birth);
     }
 
     private Value invent(int slot) {
-        Encoder parts = new Encoder().signed(-1 - rule.number).number(slot);
+        Encoder parts = new Encoder().signed(-1 - rule.number).number(rule.placeOfInvention(slot));
         List<Atom> head = rule.mapping.head();
         Recursion recursion = speaker.plan.atlas.recursion;
         int mark = rule.targets.stream().anyMatch(one -> recursion.isAround(one.table))

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.network.Mapping.Atom;
@@ -34,6 +35,7 @@ public final class Atlas {
     public final Numbers numbers;
     public final Trusts trusts;
     public final Recursion recursion;
+    public final Ways ways;
     /** No speaker changes what it says from this round on. Only recursion can need more than a few hops for each peer. */
     public final int lastRound;
 
@@ -45,6 +47,7 @@ public final class Atlas {
     private final BitSet[] fed;
 
     private final BitSet cyclicMappings = new BitSet();
+    private final BitSet withDroppedKeys = new BitSet();
     /** A place and a table to which some mapping takes it by itself. */
     private final Set<Long> carried = new HashSet<>();
     /** The places that a mapping copies within their peer. */
@@ -68,6 +71,7 @@ public final class Atlas {
                 .toList();
         // Placeholders outlast the text that made them, since own rows may refer to them.
         unknowns = new Unknowns(numbers, ever);
+        ways = new Ways(this, ever);
         List<Target> targets = ever.stream().filter(this::isInGraph).toList();
         homes = new Homes(numbers, unknowns, targets);
         supported = Closures.of(
@@ -96,6 +100,13 @@ public final class Atlas {
         Rule rule = target.rule;
         if (Arrays.stream(rule.tables).anyMatch(table -> table == target.table || fed[target.table].get(table))) {
             cyclicMappings.set(rule.number);
+        }
+        if (!passesKeyOn(target)) {
+            IntStream.range(0, numbers.tableCount())
+                    .filter(home ->
+                            Arrays.stream(rule.tables).anyMatch(fed[home]::get) && homes.leads(target.table, home))
+                    .filter(home -> !numbers.peerOfTable(home).name().equals(rule.mapping.source()))
+                    .forEach(withDroppedKeys::set);
         }
         if (rule.mapping.source().equals(rule.mapping.target())) {
             target.said.forEach(slot ->
@@ -152,6 +163,11 @@ public final class Atlas {
                         .anyMatch(term -> term.value().equals(read));
     }
 
+    /** A mapping as the first definition had it. */
+    Optional<Rule> firstRule(int number) {
+        return numbers.first(number).map(version -> new Rule(version, this));
+    }
+
     public String peerName(int peer) {
         return numbers.name(peer);
     }
@@ -167,6 +183,15 @@ public final class Atlas {
     /** False for a table of a later edition. */
     public boolean knows(int table) {
         return table < numbers.tableCount() || table == Places.NO_TABLE;
+    }
+
+    public boolean isTableOf(int peer, int table) {
+        return table < numbers.tableCount() && numbers.peerOfTable(table).name().equals(numbers.name(peer));
+    }
+
+    /** Whether a row of this table can come back by another peer's mapping that does not select its key. */
+    public boolean isKeyDropped(int table) {
+        return withDroppedKeys.get(table);
     }
 
     /** Null for a table whose ids have no names. */

@@ -1,9 +1,7 @@
 package org.crosswalk.core.program;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,8 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.network.Mapping;
@@ -51,10 +49,12 @@ public final class Numbers {
     /** For each peer its neighbours in the order in which it met them, with the last edition that changed a mapping between the two. */
     private final Map<String, Map<String, Tau>> links = new HashMap<>();
 
+    private final Network first;
     private final List<Version> versions;
     private final List<Mapping> mappings = new ArrayList<>();
 
     Numbers(Network network) {
+        first = network.editions().getFirst();
         Versions history = new Versions();
         for (Network edition : network.editions()) {
             numberPeersAndTables(edition);
@@ -156,6 +156,13 @@ public final class Numbers {
         return Collections.unmodifiableList(mappings);
     }
 
+    Optional<Version> first(int number) {
+        return number < first.mappings().size()
+                ? Optional.of(
+                        new Version(number, first.mappings().get(number), Tau.NONE, Tau.NONE, Tau.NEVER, Fate.IN_FORCE))
+                : Optional.empty();
+    }
+
     int tableCount() {
         return tables.size();
     }
@@ -183,12 +190,20 @@ public final class Numbers {
         return requireNonNull(definitions.get(tables.get(number).peer));
     }
 
-    /** Two lines of editions have the same only if they number all alike. */
+    /** Two lines of editions have the same only if they number all alike, and end in the same meaning. */
     public long fingerprint() {
-        StringJoiner names = new StringJoiner(" ");
-        tables.forEach(name -> names.add(name.peer).add(name.table));
-        mappings.forEach(
-                mapping -> names.add(mapping.name()).add(mapping.source()).add(mapping.target()));
-        return Hashing.sha256().hashString(names.toString(), UTF_8).asLong();
+        Fingerprint all = new Fingerprint();
+        tables.forEach(name -> all.add(name.peer + "." + name.table));
+        definitions.values().forEach(all::add);
+        mappings.forEach(all::add);
+        return all.hash();
+    }
+
+    /** The same for the first definition, which has no stamp to be known by. */
+    public long firstFingerprint() {
+        Fingerprint all = new Fingerprint();
+        first.peers().values().forEach(all::add);
+        first.mappings().forEach(all::add);
+        return all.hash();
     }
 }

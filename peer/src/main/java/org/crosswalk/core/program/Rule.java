@@ -46,6 +46,8 @@ public final class Rule {
     /** All its heads give deductions. */
     public final boolean deduces;
 
+    private final Atlas atlas;
+    private final Map<Integer, Optional<FirstText>> firstTexts = new HashMap<>();
     private final Map<Integer, List<Integer>> namings = new HashMap<>();
     private final Map<Integer, Optional<Atom>> owners = new HashMap<>();
     private final List<Set<Integer>> reaches = new ArrayList<>();
@@ -55,6 +57,7 @@ public final class Rule {
 
     public Rule(Version version, Atlas atlas) {
         this.version = version;
+        this.atlas = atlas;
         number = version.number();
         mapping = version.mapping();
         added = version.added();
@@ -154,6 +157,24 @@ public final class Rule {
                         .filter(atom -> Atoms.slots(atom).contains(variable))
                         .findFirst()
                         .orElseThrow();
+    }
+
+    /** Tells a mapping's inventions apart by their head and column. Unlike a variable's number, that stays when the mapping gains a column. */
+    public int placeOfInvention(int variable) {
+        Atom atom = holder(variable);
+        int column = atom.terms().stream()
+                .filter(term -> term.value().slots().contains(variable))
+                .mapToInt(Term::column)
+                .min()
+                .orElseThrow();
+        return Places.of(targets.indexOf(targetOf(atom)), column);
+    }
+
+    public @Nullable FirstText firstText(int variable) {
+        return firstTexts
+                .computeIfAbsent(
+                        variable, _ -> atlas.firstRule(number).flatMap(first -> FirstText.of(first, this, variable)))
+                .orElse(null);
     }
 
     public boolean isInAKey(int variable) {

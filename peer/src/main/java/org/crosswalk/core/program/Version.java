@@ -12,9 +12,6 @@ import org.crosswalk.value.Tau;
  * @param until the edition that has ended it, or never
  */
 public record Version(int number, Mapping mapping, Tau added, Tau from, Tau until, Fate fate) {
-    public boolean runsAt(Tau tau) {
-        return fate != Fate.DROPPED && tau.isAtLeast(from) && tau.isBefore(until);
-    }
 
     Version with(Mapping same) {
         return new Version(number, same, added, from, until, fate);

@@ -68,13 +68,38 @@ public final class Change {
     }
 
     /** The changes of an entry of this peer's log. */
-    public static List<Change> readLogged(Plan plan, Tau stamp, byte[] entry) {
+    public static List<Change> readEntry(Plan plan, Tau stamp, byte[] entry) {
         Decoder in = new Decoder(entry);
         in.tau();
         List<Change> changes = in.list(() -> read(in, stamp));
-        changes.removeIf(change -> change.isAdopted);
-        changes.forEach(change -> change.at(plan.rels.get(change.head), 0, change.edit));
+        changes.forEach(change -> change.at(plan.rels.get(change.head), change.feed, change.edit));
         return changes;
+    }
+
+    /** Those of them that are a client's edits. */
+    public static List<Change> readLogged(Plan plan, Tau stamp, byte[] entry) {
+        List<Change> changes = readEntry(plan, stamp, entry);
+        changes.removeIf(change -> change.isAdopted);
+        return changes;
+    }
+
+    /** For the log alone: this peer runs an edition only from a later stamp on. */
+    public static Change lateStart(Plan plan, Tau edition, Tau start) {
+        return own(plan.keyedEdits, List.of(), start, State.END, Claim.NOTHING, 0)
+                .heldWith(edition)
+                .adopted();
+    }
+
+    public boolean isLateStart() {
+        return isAdopted && row.isEmpty();
+    }
+
+    /** This peer says for itself, and logs, a correction that an event had brought. */
+    public static Change kept(Row row, Event event, Claim correction, int count) {
+        return new Change(0, List.of(), row.key, event.tau, correction.hashCode() | 1, State.START, correction, -count)
+                .heldWith(event.txn)
+                .at(row.rel, OWN_RULES, 0)
+                .adopted();
     }
 
     Change heldWith(Tau other) {

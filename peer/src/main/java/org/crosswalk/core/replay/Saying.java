@@ -23,6 +23,18 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
     void emit(Saying earlier, int sign, BiConsumer<Integer, Change> sink) {
         base(earlier).changeTo(said, dead, (given, kind, body) -> {
             boolean ends = kind == State.END;
+            if (tau.isEdition()
+                    && (kind == State.START || kind == State.CHANGE)
+                    && !given.isCounted()
+                    && given.claim().exists()) {
+                Tau root = given.claim().root();
+                body.byWriter(root)
+                        .forEach((writer, part) -> sink.accept(
+                                given.peer(),
+                                new Change(given, tau.next(), writer.equals(root) ? kind : State.CHANGE, part, sign)
+                                        .heldWith(writer.clock() > 1 ? writer : tau.txn())));
+                return;
+            }
             Change change = given.isCounted()
                     ? new Change(given, tau.next(), Change.COUNT, given.claim(), ends ? -sign : sign)
                     : new Change(given, tau.next(), kind, body, sign);

@@ -21,6 +21,7 @@ public enum Space {
     PICTURE('Z'),
     ALIAS('='),
     OLD_EVENT('~'),
+    LATE_START('+'),
     ROW('r'),
     ARCHIVE('z'),
     INDEX('i'),

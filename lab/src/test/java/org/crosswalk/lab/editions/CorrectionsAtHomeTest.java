@@ -1,0 +1,95 @@
+package org.crosswalk.lab.editions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.editions.Story.copy;
+
+import java.util.List;
+import org.crosswalk.protocol.Step;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A correction that has reached its row's origin stays there, unless the way that it came by is dropped. */
+class CorrectionsAtHomeTest {
+    private static final String OUT = copy("north", "south");
+    private static final String BACK = copy("south", "north");
+    private static final String ONLY_BO = copy("north", "south", "n = 'bo'");
+
+    @Test
+    void itStaysWhenTheRowsThatWentOutAreKept() {
+        assertThat(corrected().applyKeepingRows(BACK).exams("north")).isEqualTo("e1 B");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noReaderSeesItGoWhenTheyAreDroppedAndItOutlastsBothDisks(boolean isOnlyNarrowed) {
+        Story story = corrected();
+        long step = story.host("north").engine().lastStep();
+        story.apply(isOnlyNarrowed ? ONLY_BO : "", BACK);
+        assertThat(story.host("north").engine().steps(step, 10).orElseThrow())
+                .flatMap(Step::changes)
+                .isEmpty();
+        assertThat(story.status("south").orphans().count()).isEqualTo(1);
+
+        story.loseDisk("north").loseDisk("south");
+        assertThat(story.exams("north")).isEqualTo("e1 B");
+        assertThat(story.exams("south")).isEmpty();
+        assertThat(story.grade("north", "e1", "C").exams("north")).isEqualTo("e1 C");
+    }
+
+    @Test
+    void itDoesNotShowInALaterRowUnderItsKey() {
+        Story story = corrected().apply(BACK).delete("north", "exam", "e1").put("north", "exam", "e1");
+        assertThat(story.exams("north")).doesNotContain("B");
+    }
+
+    @Test
+    void itGoesWithTheWayBackAtOnceOrLater() {
+        assertThat(List.of(
+                        corrected().apply(),
+                        corrected().apply(OUT),
+                        corrected().apply(OUT, copy("south", "north", "n = 'bo'")),
+                        corrected().apply(BACK).apply().loseDisk("north")))
+                .map(story -> story.exams("north"))
+                .containsOnly("e1 A");
+    }
+
+    @Test
+    void itCanBeUndoneOnceItsRowIsBackAndThenStaysUndone() {
+        Story story = corrected().apply(BACK).apply(OUT, BACK);
+        assertThat(story.exams("south")).isEqualTo("e1 B");
+        assertThat(story.undoLast("south").exams("north")).isEqualTo("e1 A");
+        assertThat(story.apply(BACK).exams("north")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void aLaptopsGetsThereAlthoughItsFilterWasNarrowedWhileItWasAway() {
+        Story story = new Story(OUT, BACK, copy("south", "laptop"), copy("laptop", "south"))
+                .put("north", "exam", "e1", "A", "ada")
+                .offline("laptop")
+                .grade("laptop", "e1", "B")
+                .apply(OUT, BACK, copy("south", "laptop", "n = 'bo'"), copy("laptop", "south"))
+                .online("laptop");
+        assertThat(List.of("north", "south", "laptop")).map(story::exams).containsExactly("e1 B", "e1 B", "");
+
+        story.retire("laptop").apply(OUT, BACK);
+        assertThat(List.of("north", "south")).map(story::exams).containsOnly("e1 A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itStaysWhenARingIsCutOnTheWayOut(boolean isTheRelayRetired) {
+        Story story = new Story(OUT, copy("south", "west"), copy("west", "north"))
+                .put("north", "exam", "e1", "A")
+                .grade("west", "e1", "B");
+        if (isTheRelayRetired) {
+            story.retire("south");
+        }
+        story.apply(isTheRelayRetired ? "" : OUT, copy("west", "north"));
+        assertThat(List.of("north", "west")).map(story::exams).containsExactly("e1 B", "");
+    }
+
+    private static Story corrected() {
+        return new Story(OUT, BACK).put("north", "exam", "e1", "A", "ada").grade("south", "e1", "B");
+    }
+}

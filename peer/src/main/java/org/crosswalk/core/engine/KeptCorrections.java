@@ -1,0 +1,116 @@
+package org.crosswalk.core.engine;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.KeptCorrection;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Replay;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+
+/**
+ * Keeps the corrections that have come home when the copies that were corrected are dropped. A dropped mapping never was, so their authors
+ * take them back, and nobody could send them again. The home therefore logs them as they go, unless the way that they came by is dropped too.
+ */
+final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
+    private final Core core;
+    private final Arrival arrival;
+    /** The statements that each row had before its returns were touched. */
+    private final Map<Row, List<Statement>> had = new LinkedHashMap<>();
+
+    private KeptCorrections(Core core, Arrival arrival) {
+        this.core = core;
+        this.arrival = arrival;
+    }
+
+    /** Runs an application of a wave with these flags. What is kept shows with that wave, so no reader sees it go. */
+    static Firing during(Core core, int flags, Arrival arrival, Function<Supplier<Replay.Filing>, Firing> application) {
+        if ((flags & Message.DROPS) == 0) {
+            return application.apply(arrival);
+        }
+        KeptCorrections watch = new KeptCorrections(core, arrival);
+        Firing firing = application.apply(watch);
+        List<Change> changes = new ArrayList<>();
+        watch.had.forEach((row, statements) -> watch.restore(row, statements, changes));
+        if (!changes.isEmpty()) {
+            Tau stamp = core.clock.forEdition();
+            core.log(stamp, changes, null);
+            core.delivery.outboxes.announce(core.delivery.outboxes.newRoot(stamp));
+            firing.absorb(core.replay.apply(changes, arrival));
+        }
+        return firing;
+    }
+
+    /** The retractions of those that came by a way which an edition has dropped since. */
+    static List<Change> withoutAWay(Core core) {
+        List<Change> changes = new ArrayList<>();
+        for (Rel.Access index : core.plan.keptCorrections) {
+            for (Row row : core.rows.find(index, List.of(Value.NULL), null, Integer.MAX_VALUE)) {
+                retract(core, row, kept -> !hasAWay(core, row, kept), changes);
+            }
+        }
+        return changes;
+    }
+
+    /** Also the other way round: one that was kept, given again and undone must not come back when those two are taken away. */
+    private void restore(Row row, List<Statement> before, List<Change> changes) {
+        List<Statement> now = row.state().inputs;
+        retract(core, row, kept -> !KeptCorrection.isReturned(kept, before), changes);
+        for (Statement statement : before) {
+            KeptCorrection.allOf(statement)
+                    .filter(kept -> !KeptCorrection.isReturned(kept, now) && hasAWay(core, row, kept))
+                    .forEach(kept -> row.events.stream()
+                            .filter(event ->
+                                    event.source == statement.source() && KeptCorrection.isGivenBy(kept, event.body))
+                            .reduce((_, later) -> later)
+                            .filter(event -> !event.stands() && row.state().live(row.rel) != null)
+                            .ifPresent(event -> changes.add(Change.kept(row, event, kept, 1))));
+        }
+    }
+
+    private static void retract(Core core, Row row, Predicate<Claim> goes, List<Change> changes) {
+        core.rows.reach(row, Tau.NONE);
+        row.events.stream()
+                .filter(event -> event.stands() && event.body.is(Claim.KEPT) && goes.test(event.body))
+                .forEach(event -> changes.add(Change.kept(row, event, event.body, -1)));
+    }
+
+    private static boolean hasAWay(Core core, Row row, Claim kept) {
+        Cell cell = KeptCorrection.cell(kept);
+        return core.plan.atlas.ways.stillLead(
+                cell.author().origin(), cell.route().tables().boxed().toList(), row.rel.id);
+    }
+
+    @Override
+    public Replay.Filing get() {
+        var _ = arrival.get();
+        return this;
+    }
+
+    @Override
+    public long serialOf(Row row, Change change, long tally) {
+        if (row.rel.hasRows && !row.rel.isBindings && !change.body.exists()) {
+            had.computeIfAbsent(row, _ -> row.state().inputs);
+        }
+        return arrival.serialOf(row, change, tally);
+    }
+
+    @Override
+    public void restsOn(Collection<Tau> transactions) {
+        arrival.restsOn(transactions);
+    }
+}

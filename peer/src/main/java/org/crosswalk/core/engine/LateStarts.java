@@ -1,0 +1,32 @@
+package org.crosswalk.core.engine;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.value.Tau;
+
+/**
+ * From when this peer runs the editions that it took after their stamps. {@code apply} cannot ask an absent peer for its clock, and all that
+ * a clock ahead has stamped would else count as later than a new mapping, and be sent. A start is logged, so that it outlasts the disk.
+ */
+public final class LateStarts {
+    private LateStarts() {}
+
+    /** By the stamp of the edition. */
+    static SortedMap<Tau, Tau> all(Batch batch) {
+        SortedMap<Tau, Tau> starts = new TreeMap<>();
+        batch.forEach(Space.LATE_START.key(), (key, _) -> {
+            Decoder in = Decoder.ofKey(key);
+            starts.merge(in.tau(), in.tau(), Tau::max);
+        });
+        return starts;
+    }
+
+    /** Takes a change that {@link Change#isLateStart}. If an old copy of the disk has logged another, the later counts. */
+    public static void note(Batch batch, Change start) {
+        batch.put(Space.LATE_START.key().tau(start.txn).tau(start.tau), Batch.NOTHING);
+    }
+}
