@@ -54,6 +54,7 @@ final class FrameReader {
             return;
         }
         link.heardUnsent = header.unsent();
+        delivery.deposits.shown().heard(link);
         link.heardRun = header.run();
         link.heardSerial = header.serial();
         link.flow.heard(header.sentBytes(), header.echoedBytes());

@@ -28,6 +28,7 @@ public final class Deposits {
     private final Forwarding forwarding;
     private final Returns returns;
     private final Losses losses;
+private final ShownWaves shown;
     /** By origin. */
     private final Map<Integer, Relay> relays = new TreeMap<>();
     /** By neighbour, then by origin: the last deposit that is not confirmed. */
@@ -51,6 +52,7 @@ public final class Deposits {
         forwarding = new Forwarding(self, batch, neighbours, log, kept);
         own = new OwnCopies(self, batch, meta, neighbours, log, forwarding);
         losses = new Losses(batch, wallMs);
+shown = new ShownWaves(self, batch, neighbours);
         returns = new Returns(self, meta, neighbours, log, kept, losses);
         for (Neighbour neighbour : neighbours) {
             unconfirmed.add(new TreeMap<>());
@@ -69,6 +71,8 @@ public final class Deposits {
         returns.noteThatAllIsKept();
     }
 
+public ShownWaves shown() { return shown; }
+
     public OwnLog log() {
         return log;
     }
@@ -83,7 +87,9 @@ public final class Deposits {
 
     /** Once a turn, after its messages. Returns when to look again. */
     public long send() {
-        long wakeAtMs = returns.send() ? nowMs.getAsLong() : Long.MAX_VALUE;
+        boolean mayMessagesFollow = returns.send();
+mayMessagesFollow |= shown.send();
+long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
         wakeAtMs = Math.min(wakeAtMs, own.send(nowMs.getAsLong()));
         for (Relay relay : relays.values()) {
             wakeAtMs = Math.min(wakeAtMs, relay.send(nowMs.getAsLong()));
@@ -107,7 +113,7 @@ public final class Deposits {
 
     /** Returns whether messages may follow. A neighbour that recovers first gets the logs that went with its disk. */
     public boolean sendRefill(Neighbour neighbour) {
-        return !neighbour.isRecovering() || (own.sendRefill(neighbour, nowMs.getAsLong()) && !returns.owes(neighbour));
+        return !neighbour.isRecovering() || (own.sendRefill(neighbour, nowMs.getAsLong()) && !returns.owes(neighbour) && !shown.owesLists(neighbour));
     }
 
     public boolean owesConfirmation(Neighbour neighbour) {
@@ -119,6 +125,7 @@ public final class Deposits {
         Map<Integer, Tau> owed = unconfirmed.get(neighbour.index());
         owed.values().forEach(stamp -> Section.KEPT.sayTo(neighbour).tau(stamp));
         owed.clear();
+shown.addNotes(neighbour);
     }
 
     /** Decodes one section, and changes nothing. The result takes it in, and says whether the turn must be synced. */
@@ -133,6 +140,7 @@ public final class Deposits {
             case PASSED -> both(own, in.tau(), OwnCopies::passed);
             case ASK -> both(in.integer(), in.integer(), (origin, distance) -> returns.readAsk(from, origin, distance));
             case RETURN -> both(in.tau(), in.bytes(), (stamp, entry) -> returns.readReturn(from, stamp, entry));
+case SHOWN -> shown.decode(in);
             case RETURNED -> returns.decodeReturned(from, in);
         };
         return () -> {
@@ -165,6 +173,7 @@ public final class Deposits {
         relays.values().forEach(relay -> relay.disconnected(neighbour));
         returns.disconnected(neighbour);
         forwarding.disconnected(neighbour);
+shown.disconnected(neighbour);
     }
 
     /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */

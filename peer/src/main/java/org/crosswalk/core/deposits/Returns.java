@@ -206,7 +206,8 @@ final class Returns {
             return;
         }
         if (log.takeBack(stamp, encrypted)) {
-            hasMissedOwnEntry |= !meta.isRecovering || meta.repair.isSome();
+            // The deposit with clock 1 is no transaction, but an earlier release's page of defaults.
+hasMissedOwnEntry |= stamp.clock() > 1 && (!meta.isRecovering || meta.repair.isSome());
         } else {
             losses.note(giver.name());
         }

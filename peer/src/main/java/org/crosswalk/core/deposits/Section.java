@@ -21,7 +21,9 @@ enum Section {
     /** A stamp and its encrypted entry, given back. */
     RETURN,
     /** Ends a page: its origin, whether that is all, and whether the sender has lost its disk too. */
-    RETURNED;
+    RETURNED,
+    /** A peer, the first of its {@link ShownWaves}, and some more of them. */
+    SHOWN;
 
     /** A turn adds no more deposits to a frame of this size. */
     static final int MOST_FRAME_BYTES = 256 << 10;

@@ -125,7 +125,9 @@ final class Core {
     /** Gives the answers that are due, and shows the waves that have become whole. */
     void show() {
         delivery.settle();
-        List<PendingWrite> writes = meta.isRecovering ? List.of() : gate.decide();
+if (meta.isRecovering) { return; }
+List<PendingWrite> writes = gate.decide(_ -> false);
+recovery.noteShown(writes);
         if (!writes.isEmpty()) {
             holds.show(writes);
         }

@@ -1,5 +1,7 @@
 package org.crosswalk.core.recovery;
 
+import org.crosswalk.core.deposits.ShownWaves;
+import org.crosswalk.core.admission.PendingWrite;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +192,17 @@ public final class Recovery {
         differences.ownAt(link.peer).clear();
     }
 
+    /** For each decision of the gate. */
+    public void noteShown(List<PendingWrite> writes) {
+        ShownWaves shown = delivery.deposits.shown();
+        shown.trim(wave -> !delivery.pages.isStuck(wave));
+        for (PendingWrite write : writes) {
+            if (delivery.pages.isStuck(write.wave()) && write.wave().origin() != layers.plan().self && !shown.has(write.wave())) {
+                shown.add(write.wave());
+            }
+        }
+    }
+
     /** The neighbour has begun a new life, and has lost all that it was sent. */
     public void neighbourStartsOver(Link link) {
         supplies.forget(link);
@@ -322,7 +335,9 @@ public final class Recovery {
         Debt root = root();
         layers.gate().coverEarlyParts(layers.replay()::nextSerial);
         layers.replay().rows.forgetViews();
-        layers.holds().showAndCheckAll(layers.gate().decide());
+        List<PendingWrite> writes = layers.gate().decide(delivery.deposits.shown()::has);
+noteShown(writes);
+layers.holds().showAndCheckAll(writes);
         phase = Phase.READY;
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;

@@ -17,7 +17,7 @@ public final class Wipe {
             Space.REQUEST,
             Space.ID_BLOCK,
             Space.DEPOSIT,
-            Space.LOSS,
+            Space.LOSS, Space.SHOWN,
             Space.FORMER_NEIGHBOUR,
             Space.REPEAT,
             Space.DEFINITION,

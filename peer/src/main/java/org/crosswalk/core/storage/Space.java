@@ -12,6 +12,7 @@ public enum Space {
     DEPOSIT('n'),
     FORWARDED('>'),
     FORMER_NEIGHBOUR('<'),
+    SHOWN('='),
     LOSS('E'),
     REPEAT('Q'),
     RUN('N'),

@@ -67,11 +67,13 @@ final class Decision {
     }
 
     /** In the order of their stamps. */
-    Set<OpenWave> ready(long nowMs, boolean isRecovering) {
+    Set<OpenWave> ready(long nowMs, boolean isRecovering, Predicate<Tau> hadShown) {
         wakeAtMs = Long.MAX_VALUE;
         Deque<OpenWave> toJudge = new ArrayDeque<>(waves.active());
         while (toJudge.poll() instanceof OpenWave wave) {
-            if (wave.state() == WaveState.UNDECIDED) {
+if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
+wave.become(WaveState.COMPLETE);
+} else if (wave.state() == WaveState.UNDECIDED) {
                 judge(wave, nowMs, isRecovering);
             }
             if (!wave.state().isParked() && !wave.waiters.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.waiting;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -256,13 +257,13 @@ public final class Gate implements Pages.Listener {
         return noticeWriter.describe(to, wave, insert, change);
     }
 
-    /** The writes that are to show now, in one step. */
-    public List<PendingWrite> decide() {
+    /** The writes that are to show now, in one step. A wave that this peer had shown before it lost its disk lacks nothing. */
+    public List<PendingWrite> decide(Predicate<Tau> hadShown) {
         if (!hasNews && nowMs < decision.wakeAtMs()) {
             return List.of();
         }
         List<PendingWrite> shown = new ArrayList<>();
-        for (OpenWave wave : decision.ready(nowMs, isRecovering)) {
+        for (OpenWave wave : decision.ready(nowMs, isRecovering, hadShown)) {
             waves.admit(wave);
             precedence.admitted(wave);
             completeness.admitted(wave);

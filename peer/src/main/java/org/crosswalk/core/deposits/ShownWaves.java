@@ -1,0 +1,166 @@
+package org.crosswalk.core.deposits;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waves that a peer shows although they are stuck elsewhere. That decision cannot be computed again, since it depends on how and when
+ * their parts came. So its neighbours keep the list too, and a peer that has lost its disk hides none of them again.
+ *
+ * <p>Nothing of this is synced or confirmed. A note leaves at once for the neighbour that was last heard from, and for the others with their
+ * next frame.
+ */
+public final class ShownWaves {
+    /** What is owed to one neighbour, on this connection. */
+    private static final class Owed {
+        final List<Tau> notes = new ArrayList<>(0);
+        Tau toldFirst = Tau.NEVER;
+        /** To one that recovers: from where on it has yet to be sent this peer's list, and its own. */
+        Tau ofThisPeer = Tau.NONE;
+
+        Tau ofItself = Tau.NONE;
+    }
+
+    private static final int PAGE = 1_000;
+
+    private final int self;
+    private final Batch batch;
+    private final List<? extends Neighbour> neighbours;
+    private final Owed[] owed;
+    /** By peer: its list has nothing before this. */
+    private final Map<Integer, Tau> firsts = new HashMap<>();
+
+    private @Nullable Neighbour lastHeard;
+
+    ShownWaves(int self, Batch batch, List<? extends Neighbour> neighbours) {
+        this.self = self;
+        this.batch = batch;
+        this.neighbours = neighbours;
+        owed = neighbours.stream().map(_ -> new Owed()).toArray(Owed[]::new);
+    }
+
+    private static Encoder key(int peer, Tau wave) {
+        return Space.SHOWN.key().number(peer).tau(wave);
+    }
+
+    public boolean has(Tau wave) {
+        return wave.isAtLeast(first(self)) && batch.get(key(self, wave)) != null;
+    }
+
+    public void add(Tau wave) {
+        put(self, wave);
+        neighbours.stream().filter(Neighbour::isGreeted).forEach(each -> owed[each.index()].notes.add(wave));
+    }
+
+    /** Drops the first waves of this peer's list, as far as they are settled. */
+    public void trim(Predicate<Tau> isSettled) {
+        for (int i = 0; i < PAGE && !first(self).equals(Tau.NEVER) && isSettled.test(first(self)); i++) {
+            dropBefore(self, first(self).next());
+        }
+    }
+
+    public void heard(Neighbour neighbour) {
+        lastHeard = neighbour;
+    }
+
+    private Tau first(int peer) {
+        return firsts.computeIfAbsent(peer, _ -> firstFrom(peer, Tau.NONE));
+    }
+
+    private Tau firstFrom(int peer, Tau from) {
+        return page(peer, from, 1).stream().findFirst().orElse(Tau.NEVER);
+    }
+
+    private List<Tau> page(int peer, Tau from, int limit) {
+        List<Tau> page = new ArrayList<>();
+        batch.scan(Space.SHOWN.key().number(peer), key(peer, from), (key, _) -> {
+            Decoder in = Decoder.ofKey(key);
+            in.number();
+            return page.add(in.tau()) && page.size() < limit;
+        });
+        return page;
+    }
+
+    private void put(int peer, Tau wave) {
+        firsts.put(peer, Tau.min(first(peer), wave));
+        batch.put(key(peer, wave), Batch.NOTHING);
+    }
+
+    private void dropBefore(int peer, Tau wave) {
+        while (first(peer).isBefore(wave)) {
+            batch.delete(key(peer, first(peer)));
+            firsts.put(peer, firstFrom(peer, first(peer).next()));
+        }
+    }
+
+    /** Once a turn. Returns whether it has sent the last page to a neighbour that recovers, so that messages may follow. */
+    boolean send() {
+        boolean hasEnded = false;
+        for (Neighbour neighbour : neighbours) {
+            Owed to = owed[neighbour.index()];
+            if (to.notes.size() >= (neighbour.equals(lastHeard) ? 1 : PAGE)) {
+                addNotes(neighbour);
+            }
+            if (neighbour.isGreeted() && owesLists(neighbour)) {
+                to.ofItself = sendList(neighbour, neighbour.peer(), to.ofItself);
+                to.ofThisPeer = sendList(neighbour, self, to.ofThisPeer);
+                hasEnded |= !owesLists(neighbour);
+            }
+        }
+        return hasEnded;
+    }
+
+    boolean owesLists(Neighbour neighbour) {
+        Owed to = owed[neighbour.index()];
+        return neighbour.isRecovering() && Tau.min(to.ofItself, to.ofThisPeer).isBefore(Tau.NEVER);
+    }
+
+    /** Returns where to go on. */
+    private Tau sendList(Neighbour neighbour, int peer, Tau from) {
+        Tau next = from;
+        while (next.isBefore(Tau.NEVER) && neighbour.room() > 0) {
+            List<Tau> page = page(peer, next, PAGE);
+            next = page.isEmpty() ? Tau.NEVER : page.getLast().next();
+            say(neighbour, peer, Tau.NONE, page);
+        }
+        return next;
+    }
+
+    /** For a frame that leaves anyway. */
+    void addNotes(Neighbour neighbour) {
+        Owed to = owed[neighbour.index()];
+        if (!to.notes.isEmpty() || first(self).isAfter(to.toldFirst)) {
+            to.toldFirst = first(self);
+            say(neighbour, self, to.toldFirst, to.notes);
+            to.notes.clear();
+        }
+    }
+
+    private static void say(Neighbour neighbour, int peer, Tau first, List<Tau> waves) {
+        Encoder out = Section.SHOWN.sayTo(neighbour).number(peer).tau(first);
+        out.list(waves, out::tau);
+    }
+
+    Runnable decode(Decoder in) {
+        int peer = in.integer();
+        Tau first = in.tau();
+        List<Tau> waves = in.list(in::tau);
+        return () -> {
+            waves.forEach(wave -> put(peer, wave));
+            dropBefore(peer, first);
+        };
+    }
+
+    void disconnected(Neighbour neighbour) {
+        owed[neighbour.index()] = new Owed();
+    }
+}
