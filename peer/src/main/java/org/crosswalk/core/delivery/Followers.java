@@ -36,6 +36,9 @@ final class Followers {
         /** How far a laptop with a backlog may be told. */
         Tau allowed = Tau.NONE;
 
+        /** It is sent no message until it has been told this. */
+        Tau owed = Tau.NONE;
+
         boolean isGuest = true;
 
         Follower(Link link) {
@@ -107,6 +110,17 @@ final class Followers {
             follower.wants.add(stamp);
             toTell.add(page);
         }
+    }
+
+    void owe(Link link, Page page) {
+        mention(link, page, Tau.max(page.mark(), Tau.NONE.next()));
+        follower(link, page).owed = page.mark();
+    }
+
+    boolean owes(Link link) {
+        return byPage.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(follower -> follower.link == link && follower.mark.isBefore(follower.owed));
     }
 
     void asked(Link link, Page page, Tau upTo) {
@@ -205,8 +219,9 @@ final class Followers {
         if (!isDue) {
             nextNoticesMs = nowMs + NOTICES_EVERY_MS;
         }
+        boolean wasOwed = follower.mark.isBefore(follower.owed);
         write(page, follower);
-        return Long.MAX_VALUE;
+        return wasOwed ? nowMs : Long.MAX_VALUE;
     }
 
     private static Encoder begin(Page page, Follower follower) {

@@ -35,7 +35,7 @@ final class FrameWriter {
     }
 
     void addMessages(Link link, long nowMs) {
-        if (!deposits.sendRefill(link) || withdrawals.holds(link)) {
+        if (pages.owes(link) || !deposits.sendRefill(link) || withdrawals.holds(link)) {
             return;
         }
         // Each move of the horizon lets one more window in. Else each would wait for history to be rewritten, only to

@@ -119,7 +119,7 @@ final class Greetings {
             outboxes.giveUp(link);
         }
         if (link.isRecovering) {
-            pages.mentionAll(link);
+            pages.oweAll(link);
         }
     }
 

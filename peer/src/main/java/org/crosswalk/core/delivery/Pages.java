@@ -253,8 +253,13 @@ public final class Pages {
         followers.mention(link, page(stamp.origin()), stamp);
     }
 
-    void mentionAll(Link link) {
-        pages.values().forEach(page -> followers.mention(link, page, Tau.NONE.next()));
+    /** A neighbour that recovers is told all seals ahead of its rows. Else it would hide what it had shown. */
+    void oweAll(Link link) {
+        pages.values().forEach(page -> followers.owe(link, page));
+    }
+
+    boolean owes(Link link) {
+        return link.isRecovering && followers.owes(link);
     }
 
     void allow(Link laptop, Tau wave, Tau upTo) {

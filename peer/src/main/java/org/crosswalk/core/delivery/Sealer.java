@@ -30,7 +30,7 @@ final class Sealer {
     private final boolean isLaptop;
     private final Batch batch;
     private final Meta meta;
-private final List<Link> links;
+    private final List<Link> links;
     private final Pages pages;
     private final Deposits deposits;
     private final Map<Integer, Origin> origins = new TreeMap<>();
@@ -40,7 +40,7 @@ private final List<Link> links;
         this.isLaptop = isLaptop;
         this.batch = batch;
         this.meta = meta;
-this.links = links;
+        this.links = links;
         this.pages = pages;
         this.deposits = deposits;
         origins.put(self, new Origin());
@@ -75,8 +75,10 @@ this.links = links;
         if (upTo.isAfter(origin.launched)) {
             origin.launched = upTo;
             batch.setTau(launchedName(laptop), upTo);
-// The neighbours get this seal too, and give it back if this peer loses its disk.
-links.stream().filter(link -> link.isGreeted && (!link.isLaptop || link.equals(laptop))).forEach(link -> pages.mention(link, upTo));
+            // The neighbours get this seal too, and give it back if this peer loses its disk.
+            links.stream()
+                    .filter(link -> link.isGreeted && (!link.isLaptop || link.equals(laptop)))
+                    .forEach(link -> pages.mention(link, upTo));
         }
     }
 

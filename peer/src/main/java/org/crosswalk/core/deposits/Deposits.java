@@ -28,7 +28,7 @@ public final class Deposits {
     private final Forwarding forwarding;
     private final Returns returns;
     private final Losses losses;
-private final ShownWaves shown;
+    private final ShownWaves shown;
     /** By origin. */
     private final Map<Integer, Relay> relays = new TreeMap<>();
     /** By neighbour, then by origin: the last deposit that is not confirmed. */
@@ -52,7 +52,7 @@ private final ShownWaves shown;
         forwarding = new Forwarding(self, batch, neighbours, log, kept);
         own = new OwnCopies(self, batch, meta, neighbours, log, forwarding);
         losses = new Losses(batch, wallMs);
-shown = new ShownWaves(self, batch, neighbours);
+        shown = new ShownWaves(self, batch, neighbours);
         returns = new Returns(self, meta, neighbours, log, kept, losses);
         for (Neighbour neighbour : neighbours) {
             unconfirmed.add(new TreeMap<>());
@@ -71,7 +71,9 @@ shown = new ShownWaves(self, batch, neighbours);
         returns.noteThatAllIsKept();
     }
 
-public ShownWaves shown() { return shown; }
+    public ShownWaves shown() {
+        return shown;
+    }
 
     public OwnLog log() {
         return log;
@@ -88,8 +90,8 @@ public ShownWaves shown() { return shown; }
     /** Once a turn, after its messages. Returns when to look again. */
     public long send() {
         boolean mayMessagesFollow = returns.send();
-mayMessagesFollow |= shown.send();
-long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
+        mayMessagesFollow |= shown.send();
+        long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
         wakeAtMs = Math.min(wakeAtMs, own.send(nowMs.getAsLong()));
         for (Relay relay : relays.values()) {
             wakeAtMs = Math.min(wakeAtMs, relay.send(nowMs.getAsLong()));
@@ -113,7 +115,10 @@ long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
 
     /** Returns whether messages may follow. A neighbour that recovers first gets the logs that went with its disk. */
     public boolean sendRefill(Neighbour neighbour) {
-        return !neighbour.isRecovering() || (own.sendRefill(neighbour, nowMs.getAsLong()) && !returns.owes(neighbour) && !shown.owesLists(neighbour));
+        return !neighbour.isRecovering()
+                || (own.sendRefill(neighbour, nowMs.getAsLong())
+                        && !returns.owes(neighbour)
+                        && !shown.owesLists(neighbour));
     }
 
     public boolean owesConfirmation(Neighbour neighbour) {
@@ -125,7 +130,7 @@ long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
         Map<Integer, Tau> owed = unconfirmed.get(neighbour.index());
         owed.values().forEach(stamp -> Section.KEPT.sayTo(neighbour).tau(stamp));
         owed.clear();
-shown.addNotes(neighbour);
+        shown.addNotes(neighbour);
     }
 
     /** Decodes one section, and changes nothing. The result takes it in, and says whether the turn must be synced. */
@@ -140,7 +145,7 @@ shown.addNotes(neighbour);
             case PASSED -> both(own, in.tau(), OwnCopies::passed);
             case ASK -> both(in.integer(), in.integer(), (origin, distance) -> returns.readAsk(from, origin, distance));
             case RETURN -> both(in.tau(), in.bytes(), (stamp, entry) -> returns.readReturn(from, stamp, entry));
-case SHOWN -> shown.decode(in);
+            case SHOWN -> shown.decode(in);
             case RETURNED -> returns.decodeReturned(from, in);
         };
         return () -> {
@@ -173,7 +178,7 @@ case SHOWN -> shown.decode(in);
         relays.values().forEach(relay -> relay.disconnected(neighbour));
         returns.disconnected(neighbour);
         forwarding.disconnected(neighbour);
-shown.disconnected(neighbour);
+        shown.disconnected(neighbour);
     }
 
     /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */

@@ -207,7 +207,7 @@ final class Returns {
         }
         if (log.takeBack(stamp, encrypted)) {
             // The deposit with clock 1 is no transaction, but an earlier release's page of defaults.
-hasMissedOwnEntry |= stamp.clock() > 1 && (!meta.isRecovering || meta.repair.isSome());
+            hasMissedOwnEntry |= stamp.clock() > 1 && (!meta.isRecovering || meta.repair.isSome());
         } else {
             losses.note(giver.name());
         }

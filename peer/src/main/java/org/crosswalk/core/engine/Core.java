@@ -125,9 +125,11 @@ final class Core {
     /** Gives the answers that are due, and shows the waves that have become whole. */
     void show() {
         delivery.settle();
-if (meta.isRecovering) { return; }
-List<PendingWrite> writes = gate.decide(_ -> false);
-recovery.noteShown(writes);
+        if (meta.isRecovering) {
+            return;
+        }
+        List<PendingWrite> writes = gate.decide(_ -> false);
+        recovery.noteShown(writes);
         if (!writes.isEmpty()) {
             holds.show(writes);
         }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -168,6 +169,10 @@ public final class ThirdEngine implements Engine {
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
+        if (!core.recovery.servesClients()) {
+            core.steps.takeFresh();
+            core.recovery.serveIfCaughtUp();
+        }
         List<Ready.Answer> answers = commitSome();
 
         if (core.jobs.isEmpty()) {
@@ -229,7 +234,7 @@ public final class ThirdEngine implements Engine {
             Submission next = submissions.remove();
             answers.add(new Ready.Answer(
                     next.request,
-                    core.meta.isRecovering
+                    !core.recovery.servesClients()
                             ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
                             : core.commits.commit(next.id, next.edits)));
         }
@@ -241,7 +246,7 @@ public final class ThirdEngine implements Engine {
 
     private long wakeAtMs() {
         long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
-        return core.meta.isRecovering ? wakeAtMs : Math.min(wakeAtMs, core.gate.wakeAtMs());
+        return core.meta.isRecovering ? wakeAtMs : Longs.min(wakeAtMs, core.gate.wakeAtMs(), core.recovery.wakeAtMs());
     }
 
     private boolean begin(long timeMs, long wallMs) {
@@ -257,7 +262,7 @@ public final class ThirdEngine implements Engine {
 
     /** A connected origin's commits wait for their window. */
     private boolean mayCommit() {
-        return !submissions.isEmpty() && (core.meta.isRecovering || hasRoomForCommit());
+        return !submissions.isEmpty() && (!core.recovery.servesClients() || hasRoomForCommit());
     }
 
     public boolean hasRoomForCommit() {
@@ -322,10 +327,10 @@ public final class ThirdEngine implements Engine {
                 && inputs.isEmpty()
                 && core.jobs.isEmpty()
                 && core.delivery.isIdle()
-                && (core.meta.isRecovering || core.gate.isIdle());
+                && (core.meta.isRecovering || (core.gate.isIdle() && core.recovery.servesClients()));
         return new Status(
                 identity.name(),
-                core.meta.isRecovering ? "recovering" : "ready",
+                core.recovery.servesClients() ? "ready" : "recovering",
                 core.recovery.waitingFor(),
                 definition,
                 core.delivery.behind(),

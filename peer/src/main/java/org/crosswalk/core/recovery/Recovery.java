@@ -1,17 +1,17 @@
 package org.crosswalk.core.recovery;
 
-import org.crosswalk.core.deposits.ShownWaves;
-import org.crosswalk.core.admission.PendingWrite;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.RepairNote;
+import org.crosswalk.core.deposits.ShownWaves;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Change;
@@ -55,6 +55,7 @@ public final class Recovery {
     }
 
     private static final int SPEAKERS_AT_ONCE = 256;
+    private static final long CATCH_UP_MS = 2_000;
 
     private final Layers layers;
     private final Meta meta;
@@ -76,6 +77,9 @@ public final class Recovery {
     private final Set<Link> withLeftovers = new HashSet<>();
 
     private Phase phase;
+    /** Once it has its rows, but does not serve clients yet: when it does so at the latest. */
+    private long servesAtMs = Long.MAX_VALUE;
+
     private int speakingTable;
     private @Nullable Key lastSpeaker;
 
@@ -106,6 +110,27 @@ public final class Recovery {
 
     public Status.Rows repeatedRequests() {
         return requests.status(delivery.wallMs());
+    }
+
+    public boolean servesClients() {
+        return phase == Phase.READY && servesAtMs == Long.MAX_VALUE;
+    }
+
+    public long wakeAtMs() {
+        return servesAtMs;
+    }
+
+    /**
+     * A recovery mostly ends just as an outage does, and a wave that had shown may then wait for a moment with a part that has come since.
+     * So clients are let in when nothing from before the repair waits, or when that has had its time.
+     */
+    public void serveIfCaughtUp() {
+        if (servesAtMs != Long.MAX_VALUE
+                && (delivery.nowMs() >= servesAtMs
+                        || layers.gate().firstHidden().isAfter(meta.lastStamp))) {
+            servesAtMs = Long.MAX_VALUE;
+            meta.series += 2;
+        }
     }
 
     public boolean takesMessages() {
@@ -197,7 +222,9 @@ public final class Recovery {
         ShownWaves shown = delivery.deposits.shown();
         shown.trim(wave -> !delivery.pages.isStuck(wave));
         for (PendingWrite write : writes) {
-            if (delivery.pages.isStuck(write.wave()) && write.wave().origin() != layers.plan().self && !shown.has(write.wave())) {
+            if (delivery.pages.isStuck(write.wave())
+                    && write.wave().origin() != layers.plan().self
+                    && !shown.has(write.wave())) {
                 shown.add(write.wave());
             }
         }
@@ -336,12 +363,12 @@ public final class Recovery {
         layers.gate().coverEarlyParts(layers.replay()::nextSerial);
         layers.replay().rows.forgetViews();
         List<PendingWrite> writes = layers.gate().decide(delivery.deposits.shown()::has);
-noteShown(writes);
-layers.holds().showAndCheckAll(writes);
+        noteShown(writes);
+        layers.holds().showAndCheckAll(writes);
         phase = Phase.READY;
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;
-        meta.series += 2;
+        servesAtMs = delivery.nowMs() + CATCH_UP_MS;
         delivery.outboxes.finish(root);
         delivery.links.stream()
                 .filter(link -> !formers.isUnchecked(link))

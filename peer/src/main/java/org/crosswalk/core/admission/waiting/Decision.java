@@ -71,9 +71,9 @@ final class Decision {
         wakeAtMs = Long.MAX_VALUE;
         Deque<OpenWave> toJudge = new ArrayDeque<>(waves.active());
         while (toJudge.poll() instanceof OpenWave wave) {
-if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
-wave.become(WaveState.COMPLETE);
-} else if (wave.state() == WaveState.UNDECIDED) {
+            if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
+                wave.become(WaveState.COMPLETE);
+            } else if (wave.state() == WaveState.UNDECIDED) {
                 judge(wave, nowMs, isRecovering);
             }
             if (!wave.state().isParked() && !wave.waiters.isEmpty()) {
