@@ -58,7 +58,7 @@ record WhyReport(NetworkArgument network, String peer, PrintWriter out) {
                             source.has("because")
                                     ? source.path("state").asText() + " there: "
                                             + source.path("because").asText()
-                                    : ""));
+                                    : source.path("state").asText().equals("removed") ? "as it then was" : ""));
                 }
             });
             if (lines.size() == first) {

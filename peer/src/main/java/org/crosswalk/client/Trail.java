@@ -3,6 +3,7 @@ package org.crosswalk.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,8 +67,11 @@ public record Trail(String transaction, List<Hop> hops) {
                     .filter(source -> source.has("used")
                             && source.path("transaction").asText().equals(way.transaction()))
                     .toList();
-            Optional<Map.Entry<Way, Set<String>>> before =
-                    ways(used.stream()).entrySet().stream().findFirst();
+            boolean wasEnteredThere =
+                    used.stream().anyMatch(source -> source.path("route").isEmpty());
+            Optional<Map.Entry<Way, Set<String>>> before = ways(used.stream()).entrySet().stream()
+                    .filter(_ -> !wasEnteredThere)
+                    .min(Comparator.comparingInt(next -> next.getKey().route().size()));
             witnesses = before.map(Map.Entry::getValue).orElse(witnesses);
             route = used.isEmpty()
                     ? route.subList(0, route.size() - 1)

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.crosswalk.network.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +45,30 @@ public final class Whereabouts {
     /** {@code detail} says what lost or stays, why it is held, who passes it on, or why the peer could not be asked. */
     public record Place(State state, String detail) {}
 
-    /** Either a receipt, or the failure to get one. */
-    private record Reply(JsonNode receipt, @Nullable IOException failure) {
+    /** Either a receipt for each batch of carriers, or the failure to get them. */
+    private record Reply(List<JsonNode> receipts, @Nullable IOException failure) {
+        /** The one that says most against an arrival. */
+        JsonNode receipt() {
+            return receipts.stream()
+                    .min(Comparator.comparingInt((JsonNode one) ->
+                                    WORST_FIRST.indexOf(one.path("state").asText()))
+                            .thenComparing(one -> !one.has("loss"))
+                            .thenComparing(one -> one.has("removed")))
+                    .orElse(MissingNode.getInstance());
+        }
+
         String state() {
-            return receipt.path("state").asText();
+            return receipt().path("state").asText();
+        }
+
+        Stream<Map.Entry<String, JsonNode>> recipients() {
+            return receipts.stream().flatMap(one -> one.path("passes_with").propertyStream());
         }
     }
 
     /** So many ids fit into one address. */
     private static final int CARRIERS_AT_ONCE = 500;
 
-    /** The states of a receipt, from the one that says most against an arrival. */
     private static final List<String> WORST_FIRST = List.of("held", "not_yet", "lost", "shown", "unaffected");
 
     private Whereabouts() {}
@@ -69,41 +82,48 @@ public final class Whereabouts {
             throw refusal;
         }
         Map<String, Set<String>> carriers = new TreeMap<>();
-        for (Reply reply : replies.values()) {
-            reply.receipt()
-                    .path("passes_with")
-                    .forEachEntry((peer, ids) -> ids.forEach(id ->
-                            carriers.computeIfAbsent(peer, _ -> new TreeSet<>()).add(id.asText())));
+        Set<String> again = addCarriers(replies, transaction, carriers);
+        // Each round goes one hop further. In a busy network new carriers may never stop coming.
+        for (int round = 0; round < replies.size() && !again.isEmpty(); round++) {
+            replies.putAll(
+                    Sweep.each(again, peer -> ask(peers, peer, transaction, requireNonNull(carriers.get(peer)))));
+            again = addCarriers(replies, transaction, carriers);
         }
-        carriers.values().removeIf(Set.of(transaction)::equals);
-        replies.putAll(Sweep.each(
-                carriers.keySet(), peer -> ask(peers, peer, transaction, requireNonNull(carriers.get(peer)))));
         return of(network, origin, replies);
+    }
+
+    /** Returns the peers that are to be asked again, because it has come to them with further transactions. */
+    private static Set<String> addCarriers(
+            Map<String, Reply> replies, String transaction, Map<String, Set<String>> carriers) {
+        Set<String> again = new TreeSet<>();
+        replies.values().stream().flatMap(Reply::recipients).forEach(next -> {
+            Set<String> known = carriers.computeIfAbsent(next.getKey(), _ -> new TreeSet<>());
+            if (known.addAll(next.getValue().valueStream().map(JsonNode::asText).toList())
+                    && !known.equals(Set.of(transaction))) {
+                again.add(next.getKey());
+            }
+        });
+        return again;
     }
 
     /** An exam that a later enrolment lets through comes with that. Only its sender knows so, and the receiver must be told. */
     private static Reply ask(Informants peers, String peer, String transaction, Set<String> carriers) {
         try {
 
-            List<Reply> replies = new ArrayList<>();
+            List<JsonNode> receipts = new ArrayList<>();
             for (List<String> some : Iterables.partition(carriers, CARRIERS_AT_ONCE)) {
-                replies.add(new Reply(peers.receipt(peer, transaction, some), null));
+                receipts.add(peers.receipt(peer, transaction, some));
             }
-            return Collections.min(
-                    replies,
-                    Comparator.comparingInt((Reply reply) -> WORST_FIRST.indexOf(reply.state()))
-                            .thenComparing(reply -> !reply.receipt().has("loss"))
-                            .thenComparing(reply -> reply.receipt().has("removed")));
+            return new Reply(receipts, null);
         } catch (IOException e) {
-            return new Reply(MissingNode.getInstance(), e);
+            return new Reply(List.of(), e);
         }
     }
 
     private static SortedMap<String, Place> of(Network network, String origin, SortedMap<String, Reply> replies) {
         Map<String, Set<String>> senders = new TreeMap<>(Map.of(origin, new TreeSet<>()));
-        replies.forEach((peer, reply) -> reply.receipt()
-                .path("passes_to")
-                .forEach(next -> senders.computeIfAbsent(next.asText(), _ -> new TreeSet<>())
+        replies.forEach((peer, reply) -> reply.recipients()
+                .forEach(next -> senders.computeIfAbsent(next.getKey(), _ -> new TreeSet<>())
                         .add(peer)));
         Set<String> open = new HashSet<>();
         replies.forEach((peer, reply) -> {

@@ -55,8 +55,12 @@ public record Explanation(
             return new Source(other, origin, transaction, stamp, time, route, witness, fate, isUsed, isUpdate);
         }
 
-        public Source used() {
-            return new Source(value, origin, transaction, stamp, time, route, witness, fate, true, isUpdate);
+        public Source used(Fate today) {
+            return new Source(value, origin, transaction, stamp, time, route, witness, today, true, isUpdate);
+        }
+
+        public boolean isCopyOf(Source other) {
+            return transaction.equals(other.transaction) && value.equals(other.value);
         }
     }
 

@@ -1,7 +1,9 @@
 package org.crosswalk.core.tracing;
 
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +24,8 @@ import org.crosswalk.core.replay.Retrospect;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Explanation.Fate;
+import org.crosswalk.protocol.Explanation.Source;
 import org.crosswalk.protocol.Premises;
 import org.crosswalk.protocol.Search;
 import org.crosswalk.protocol.TransactionId;
@@ -32,12 +36,15 @@ import org.crosswalk.value.Value;
 public final class PremiseSearch implements Search<Premises> {
     private record Found(Key speaker, Change change) {}
 
-    /** A transaction's value in a column, or with the empty name its row. */
-    private record Use(String column, String transaction) {}
+    /** A value that a match has read, or with the empty name its row, and how that had come by then. */
+    private record Use(String column, Source source) {}
+
+    private static final Fate PAST = new Fate(Explanation.State.REMOVED, null, null);
 
     private record RowKey(Rel rel, List<Value> key) {}
 
     private final Traced traced;
+    private final Sources sources;
     private final Tau txn;
     private final Mapping mapping;
     private final boolean isLocal;
@@ -52,13 +59,18 @@ public final class PremiseSearch implements Search<Premises> {
         this.traced = traced;
         txn = traced.stampOf(transaction);
         this.mapping = mapping;
+        sources = new Sources(traced);
         isLocal = mapping.source().equals(mapping.target());
         witnesses.forEach(numbers -> Witness.read(numbers).ifPresent(missing::add));
-        speakers = new Touched(
-                        traced,
-                        txn,
-                        missing.stream().map(Witness::carrier).distinct().toList())
-                .speakers();
+        List<Tau> carriers = missing.stream().map(Witness::carrier).distinct().toList();
+        // A carrier may have woken the speaker by way of rows that have nothing of the value.
+        speakers = Iterators.concat(
+                new Touched(traced, txn, carriers).speakers(),
+                Iterators.concat(Iterators.transform(
+                        carriers.stream()
+                                .filter(carrier -> !carrier.equals(txn))
+                                .iterator(),
+                        carrier -> new Touched(traced, carrier, List.of()).speakers())));
     }
 
     @Override
@@ -92,7 +104,7 @@ public final class PremiseSearch implements Search<Premises> {
     public Premises result() {
         Map<RowKey, Set<Use>> read = new LinkedHashMap<>();
         (exact.isEmpty() ? alike.values() : exact).forEach(found -> stepAgain(found, read));
-        Sources sources = new Sources(traced);
+
         List<Explanation> rows = new ArrayList<>();
         read.forEach((row, uses) -> rows.add(marked(RowHistory.explain(traced, sources, row.rel, row.key), uses)));
         return new Premises(exact.isEmpty() ? mapping.name() : mappingOf(exact.getFirst().change), rows);
@@ -106,28 +118,47 @@ public final class PremiseSearch implements Search<Premises> {
             public void gives(Given given, Target target, Image[] rows) {
                 if (given.head() == change.head
                         && given.source() == change.source
-                        && given.row().equals(change.row)) {
+                        && given.row().equals(change.row)
+                        && (!given.isCounted() || given.claim().depth() == change.body.depth())) {
                     IntStream.concat(IntStream.of(target.anchor), IntStream.range(0, rows.length))
-                            .forEach(atom -> note(rows[atom], target.rule.terms[atom], read));
+                            .forEach(atom -> note(change.tau, rows[atom], target.rule.terms[atom], read));
                 }
             }
         });
     }
 
-    private void note(Image row, Mapping.Term[] terms, Map<RowKey, Set<Use>> read) {
+    private void note(Tau tau, Image row, Mapping.Term[] terms, Map<RowKey, Set<Use>> read) {
         Plan plan = traced.plan();
         Rel rel = plan.rels.get(row.rel().index);
         Set<Use> uses = read.computeIfAbsent(
-                new RowKey(rel, traced.resolved(row.parts().getFirst().key())), _ -> new HashSet<>());
-        uses.add(new Use("", plan.name(row.support().root())));
-        for (Mapping.Term term : terms) {
-            List<Cell> cells = row.cells().get(term.column());
-            Cell used = cells.stream()
-                    .filter(cell -> cell.author().equals(txn) && cell.kind() == Cell.Kind.ENTERED)
-                    .findFirst()
-                    .orElse(cells.getFirst());
-            uses.add(new Use(rel.table.columns().get(term.column()).name(), plan.name(used.author())));
-        }
+                new RowKey(rel, traced.resolved(row.parts().getFirst().key())), _ -> new LinkedHashSet<>());
+        List<Row> items = row.parts().stream()
+                .map(part -> traced.rows().get(rel, part.key()))
+                .toList();
+        IntStream.concat(IntStream.of(Authorship.ROW), Arrays.stream(terms).mapToInt(Mapping.Term::column))
+                .forEach(column -> {
+                    List<Cell> cells = column == Authorship.ROW
+                            ? row.witnesses().stream()
+                                    .map(witness -> witness.claim().support())
+                                    .toList()
+                            : row.cells().get(column);
+                    Cell used = cells.stream()
+                            .filter(cell -> cell.author().equals(txn))
+                            .min(Comparator.comparingInt(cell -> cell.route().size()))
+                            .orElse(cells.getFirst());
+                    // A key is told as the row, unless a correction has given it.
+                    if (used.author().clock() > 1
+                            && !used.author()
+                                    .equals(
+                                            column != Authorship.ROW && rel.keyPlace[column] >= 0
+                                                    ? row.support().root()
+                                                    : Tau.NONE)) {
+                        String name = column == Authorship.ROW || rel.keyPlace[column] >= 0
+                                ? ""
+                                : rel.table.columns().get(column).name();
+                        uses.add(new Use(name, sources.asOf(tau.previous(), items, column, used, used.author(), PAST)));
+                    }
+                });
     }
 
     private static Explanation marked(Explanation row, Set<Use> uses) {
@@ -141,11 +172,17 @@ public final class PremiseSearch implements Search<Premises> {
                         .toList());
     }
 
-    private static List<Explanation.Source> marked(String column, List<Explanation.Source> sources, Set<Use> uses) {
-        // A transaction's strongest source comes first, and any other is its echo.
-        Set<Use> left = new HashSet<>(uses);
-        return sources.stream()
-                .map(source -> left.remove(new Use(column, source.transaction())) ? source.used() : source)
-                .toList();
+    /** A value that is no longer there is added. Each step back is to an earlier event, so a trail ends. */
+    private static List<Source> marked(String column, List<Source> sources, Set<Use> uses) {
+        List<Source> all = new ArrayList<>(sources);
+        uses.stream()
+                .filter(use -> use.column.equals(column) && !(use.source.value() instanceof Value.Null))
+                .map(Use::source)
+                .forEach(used -> IntStream.range(0, all.size())
+                        .filter(at -> all.get(at).isCopyOf(used))
+                        .findFirst()
+                        .ifPresentOrElse(
+                                at -> all.set(at, used.used(all.get(at).fate())), () -> all.add(used.used(PAST))));
+        return all;
     }
 }

@@ -13,6 +13,7 @@ import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Loss;
 import org.crosswalk.protocol.Receipt;
 import org.crosswalk.protocol.Search;
+import org.crosswalk.protocol.Status;
 import org.crosswalk.protocol.TransactionId;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,13 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         txn = traced.stampOf(transaction);
         List<Tau> carriers = with.stream().map(traced::stampOf).toList();
         isOwn = txn.origin() == traced.plan().self;
-        isPassing = traced.hasJobs().getAsBoolean() && traced.rows().isUnsettled.test(txn);
+        // Until its seal, what comes back of earlier transactions can give it more to say. An origin that is cut off
+        // gets none.
+        isPassing =
+                (traced.hasJobs().getAsBoolean() && traced.rows().isUnsettled.test(txn))
+                        || (isOwn
+                                && !traced.delivery().pages.isSealed(txn)
+                                && traced.delivery().status().stream().anyMatch(Status.Link::connected));
         sources = new Sources(traced);
         touched = new Touched(traced, txn, carriers);
         recipients = new Recipients(traced, txn);

@@ -99,22 +99,24 @@ final class RowHistory {
         addSupports(row, SHOWN, AGREES);
         valueColumns()
                 .forEach(column -> Stream.concat(row.cells().get(column).stream(), cleared(row, column))
-                        .filter(cell -> !isEcho(cell, row.cells().get(column)))
+                        .filter(cell -> !isEcho(column, cell, row.cells().get(column)))
                         .forEach(cell -> add(row, column, cell, fate(row, column, cell))));
     }
 
-    /** What comes back of this peer's own value says nothing new, and its way leads through rows that have no part in this one. */
-    private boolean isEcho(Cell cell, List<Cell> others) {
+    /** What comes back of this peer's own value, or of an earlier one, says nothing new, and its way leads through rows that have no part in this one. */
+    private boolean isEcho(int column, Cell cell, List<Cell> others) {
         return cell.author().origin() == plan.self
                 && cell.route().tables().anyMatch(table -> plan.tables.stream().noneMatch(own -> own.id == table))
                 && others.stream()
                         .anyMatch(typed -> typed.route().size() == 1
                                 && typed.kind() == Cell.Kind.ENTERED
-                                && valueOf(typed).equals(valueOf(cell)));
+                                && (agree(column, typed, cell)
+                                        || (typed.equals(others.getFirst())
+                                                && typed.age().isAfter(cell.age()))));
     }
 
-    private Value valueOf(Cell cell) {
-        return traced.visibility().tables().binding.resolve(cell.value());
+    private boolean agree(int column, Cell one, Cell other) {
+        return sources.valueOf(rel, column, one).equals(sources.valueOf(rel, column, other));
     }
 
     /** The values that are still claimed, and that an own NULL keeps out of the cell. */
@@ -183,7 +185,7 @@ final class RowHistory {
 
     private Fate fate(Image row, int column, Cell cell) {
         Cell winner = row.winner(column);
-        if (valueOf(cell).equals(valueOf(winner))) {
+        if (agree(column, cell, winner)) {
             return of(column).stream().anyMatch(known -> known.fate().equals(SHOWN)) ? AGREES : SHOWN;
         }
         String by = plan.name(
@@ -242,9 +244,7 @@ final class RowHistory {
     private void add(int column, Cell cell, Tau author, Fate fate) {
         if (author.clock() > 1 && (column == Authorship.ROW || !(cell.value() instanceof Value.Null))) {
             Source more = sources.of(items, column, cell, author, fate);
-            if (of(column).stream()
-                    .noneMatch(known -> known.transaction().equals(more.transaction())
-                            && known.value().equals(more.value()))) {
+            if (of(column).stream().noneMatch(more::isCopyOf)) {
                 of(column).add(more);
             }
         }

@@ -37,14 +37,17 @@ final class Sources {
 
     /** {@code items} are those that the row is made of. A default has come as its row did. */
     Explanation.Source of(List<Row> items, int column, Cell cell, Tau author, Explanation.Fate fate) {
+        return asOf(Tau.NEVER, items, column, cell, author, fate);
+    }
+
+    /** By the last event up to a tau that has brought it. */
+    Explanation.Source asOf(Tau tau, List<Row> items, int column, Cell cell, Tau author, Explanation.Fate fate) {
         String origin = plan.atlas.numbers.name(author.origin());
-        Optional<Arrival> derived = arrival(items, column, author, cell.route()::equals)
-                .or(() -> arrival(items, Authorship.ROW, author, _ -> true))
+        Optional<Arrival> derived = arrival(tau, items, column, author, cell.route()::equals)
+                .or(() -> arrival(tau, items, Authorship.ROW, author, _ -> true))
                 .filter(found -> found.event.feed() != OWN_EDITS);
         return new Explanation.Source(
-                column == Authorship.ROW
-                        ? new Value.Bool(true)
-                        : traced.visibility().tables().binding.resolve(cell.value()),
+                valueOf(items.getFirst().rel, column, cell),
                 origin,
                 plan.name(author),
                 author.sortable(),
@@ -59,11 +62,25 @@ final class Sources {
                 !cell.isInsert());
     }
 
+    /** As the row would show it. */
+    Value valueOf(Rel rel, int column, Cell cell) {
+        if (column == Authorship.ROW) {
+            return new Value.Bool(true);
+        }
+        return cell.value().isReal() || !rel.mayBeUnknown[column]
+                ? cell.value()
+                : rel.table
+                        .columns()
+                        .get(column)
+                        .type()
+                        .fitOrKeep(traced.visibility().tables().binding.resolve(cell.value()));
+    }
+
     /** The archive is read only if no event in hand has brought it. */
-    private Optional<Arrival> arrival(List<Row> items, int column, Tau author, Predicate<Route> isItsRoute) {
+    private Optional<Arrival> arrival(Tau tau, List<Row> items, int column, Tau author, Predicate<Route> isItsRoute) {
         Supplier<Optional<Arrival>> inHand = () -> items.stream()
                 .flatMap(item -> item.events.reversed().stream()
-                        .filter(event -> !event.isAnti() && Authorship.gives(event.kind))
+                        .filter(event -> !event.isAnti() && event.tau.isAtMost(tau) && Authorship.gives(event.kind))
                         .flatMap(event -> Authorship.cells(event.body, column)
                                 .filter(cell ->
                                         Authorship.of(cell, event.body).equals(author) && isItsRoute.test(cell.route()))

@@ -42,8 +42,11 @@ final class Way {
     /** The names of the mappings by which something has come from its origin to this table, the last of them from the sender. */
     static List<String> of(Plan plan, Rel rel, Route route, String origin, String sender) {
         Way way = new Way(plan, rel, route, origin);
-        way.hops.stream()
-                .filter(hop -> hop.to == rel.id && hop.mapping.source().equals(sender))
+        List<Hop> last = way.hops.stream().filter(hop -> hop.to == rel.id).toList();
+        List<Hop> ofSender =
+                last.stream().filter(hop -> hop.mapping.source().equals(sender)).toList();
+        // A row whose key was corrected is moved by its own peer, with no mapping.
+        (ofSender.isEmpty() ? last.stream().filter(hop -> way.tables.contains(hop.from)) : ofSender.stream())
                 .forEach(way::goBack);
         return way.best.reversed().stream().map(hop -> hop.mapping.name()).toList();
     }

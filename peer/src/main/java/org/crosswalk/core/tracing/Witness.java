@@ -15,7 +15,7 @@ import org.crosswalk.value.Value;
  *
  * @param carrier the transaction in which it was sent, which may be later than the value
  * @param birth a hash of the insert that its row goes back to. It is mostly the same at each peer on the way
- * @param claim its source, or if it is counted the tag of its address. It is good for one hop
+ * @param claim its source, or if it is counted its depth and the tag of its address. It is good for one hop
  */
 record Witness(Tau carrier, long birth, long claim) {
     static Witness of(Plan plan, Row row, Event event) {
@@ -31,7 +31,7 @@ record Witness(Tau carrier, long birth, long claim) {
                 carrier,
                 (body.member().isSome() ? body.member() : body.birth()).hash(),
                 Integer.toUnsignedLong(
-                        source != 0 ? source : plan.tagOfAddress(address).hashCode()));
+                        source != 0 ? source : plan.tagOfAddress(address).hashCode() + body.depth()));
     }
 
     /** Nothing if no source can have these numbers. */

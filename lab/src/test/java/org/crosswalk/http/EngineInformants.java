@@ -1,0 +1,70 @@
+package org.crosswalk.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import org.crosswalk.client.Informants;
+import org.crosswalk.engine.Engine;
+import org.crosswalk.json.Json;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
+import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.value.Value;
+
+/** Gives the API's answers from the engines of a simulated network. No virtual time passes. */
+public record EngineInformants(Cluster cluster) implements Informants {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @Override
+    public synchronized JsonNode receipt(String peer, String transaction, List<String> with) throws IOException {
+        Receipt receipt = finish(engine(peer)
+                        .receipt(
+                                id(transaction),
+                                with.stream().map(EngineInformants::id).toList()))
+                .orElseThrow(() -> new IOException(peer + " has lost " + transaction));
+        return JSON.readTree(Json.bytes(out -> Answers.receipt(out, transaction, receipt)));
+    }
+
+    @Override
+    public synchronized JsonNode premises(String peer, String transaction, String name, String witness)
+            throws IOException {
+        Mapping mapping = cluster.host(peer).network().mappings().stream()
+                .filter(known -> known.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        Premises premises = finish(engine(peer).premises(id(transaction), mapping, Witnesses.read(witness)));
+        return JSON.readTree(Json.bytes(out -> Explanations.premises(out, premises)));
+    }
+
+    public JsonNode why(String peer, Table table, List<Value> key) throws IOException {
+        Explanation row = engine(peer).why(table, key);
+        return JSON.readTree(Json.bytes(out -> Explanations.why(out, row)));
+    }
+
+    public boolean answers(Host host) {
+        return host.isUp() && !host.isPaused() && host.engine().status().state().equals("ready");
+    }
+
+    private Engine engine(String peer) throws IOException {
+        if (!answers(cluster.host(peer))) {
+            throw new IOException(peer + " does not answer");
+        }
+        return cluster.host(peer).engine();
+    }
+
+    private static TransactionId id(String text) {
+        return TransactionId.parse(text).orElseThrow();
+    }
+
+    private static <T> T finish(Search<T> search) {
+        while (search.advance()) {}
+        return search.result();
+    }
+}
