@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import org.crosswalk.credentials.Issuer;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.Applied;
 import org.crosswalk.process.Removals;
-import org.crosswalk.recovery.Change;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -94,11 +94,6 @@ final class ApplyCommand implements Callable<Integer> {
     private void requireOptionsAgree() {
         if (keepsRows && dropsRows) {
             throw new IllegalArgumentException("give either --keep-rows or --drop-rows");
-        }
-        if (keepsRows && !Applied.hasEditions()) {
-            throw new IllegalArgumentException(
-                    "nothing was changed, since this network's core cannot keep rows without their mapping."
-                            + " To keep them, leave the mapping and its peers in the folder: a peer that is away holds nobody up");
         }
     }
 }

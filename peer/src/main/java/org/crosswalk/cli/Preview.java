@@ -2,8 +2,9 @@ package org.crosswalk.cli;
 
 import java.io.PrintWriter;
 import java.util.Collection;
+import org.crosswalk.core.program.InventedIds;
+import org.crosswalk.definition.Change;
 import org.crosswalk.process.Removals;
-import org.crosswalk.recovery.Change;
 
 /** Says what a change of definition would do. */
 record Preview(Change change, boolean keepsRows, boolean showsAll, PrintWriter out) {
@@ -27,7 +28,9 @@ record Preview(Change change, boolean keepsRows, boolean showsAll, PrintWriter o
                     change.peers().removed());
             print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
         }
-        print("These invented ids get other placeholders, which orphans their fills and edits", change.renamedIds());
+        print(
+                "These invented ids get other placeholders, which orphans their fills and edits",
+                InventedIds.renamed(change.before(), change.after()));
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }
 

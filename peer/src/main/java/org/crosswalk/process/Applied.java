@@ -13,14 +13,14 @@ import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.crosswalk.cores.CoreKind;
+import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,11 +139,11 @@ public record Applied(Path folder) {
         AppliedFile.Contents now = record();
         boolean isSame = now.editions().last().equals(sources);
         // A bundle's network has run, even if its own peer has not.
-        if (digest().isEmpty() || !(keepsPast || isSame || (hasEditions() && isBundle()))) {
+        if (digest().isEmpty() || !(keepsPast || isSame || isBundle())) {
             write(AppliedFile.Contents.first(sources));
         } else {
             write(new AppliedFile.Contents(
-                    hasEditions() ? follow(now.editions(), sources, keepsRows) : new Editions(sources, List.of()),
+                    follow(now.editions(), sources, keepsRows),
                     isSame ? now.past() : now.past().after(now.editions().last(), sources)));
         }
     }
@@ -166,11 +166,6 @@ public record Applied(Path folder) {
 
     private boolean isBundle() throws IOException {
         return new Issuer(folder, sources().read()).isBundle();
-    }
-
-    /** The second core takes a definition as it is, and needs none of those before it. */
-    public static boolean hasEditions() {
-        return CoreKind.chosen() == CoreKind.THIRD;
     }
 
     /** Puts a lost record back from its copy, since peers cannot read their data without their editions. */
@@ -268,11 +263,7 @@ public record Applied(Path folder) {
             throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
                     + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
         }
-        if (hasEditions()
-                && !change.before()
-                        .peers()
-                        .keySet()
-                        .equals(change.after().peers().keySet())) {
+        if (!change.before().peers().keySet().equals(change.after().peers().keySet())) {
             Retirements.requireSafe(network(), change.after());
         }
     }
@@ -287,12 +278,12 @@ public record Applied(Path folder) {
     }
 
     public static void requireNoneRenamed(Change change) {
-        SortedSet<String> renamed = change.renamedIds();
+        SortedSet<String> renamed = InventedIds.renamed(change.before(), change.after());
         if (!renamed.isEmpty()) {
             throw new IllegalArgumentException(
                     ("nothing was changed, since the invented ids in %s would get other placeholders, and the ids that were filled"
-                                    + " in there and the edits of those rows would be orphaned. They depend on the names of the mapping"
-                                    + " and the variable, and on how many variables come before it."
+                                    + " in there and the edits of those rows would be orphaned. If you rename a mapping,"
+                                    + " change its text in another step."
                                     + " To go ahead all the same, run 'crosswalk apply --rename-ids'")
                             .formatted(String.join(", ", renamed)));
         }

@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.function.Function;
 import org.crosswalk.credentials.Credentials;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Change;
 
 /**
  * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
@@ -71,7 +71,7 @@ public record Launch(Sources sources, Network network, String warning, boolean i
                 return new Launch(inForce, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.
-            boolean isHarmless = Applied.hasEditions() ? change.after().meansTheSameAs(before) : !change.bearsOnRows();
+            boolean isHarmless = change.after().meansTheSameAs(before);
             if (isHarmless && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
                 return of(edited);
             }

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.definition.Change;
 import org.crosswalk.network.Coverage;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Peer;
-import org.crosswalk.recovery.Change;
 
 /**
  * What a change of definition takes back of the rows and entered values that have come to a peer. It goes by the definitions
@@ -64,7 +64,7 @@ public final class Removals {
 
     /** Fails with a message for the user unless all that has come stays. */
     public static void requireNone(Change change) {
-        boolean canKeep = Applied.hasEditions() && narrowings(change).isEmpty();
+        boolean canKeep = narrowings(change).isEmpty();
         refuse(
                 of(change),
                 "To go ahead all the same, run 'crosswalk apply --drop-rows'"

@@ -126,7 +126,7 @@ public final class Salvage {
                         .filter(mapping -> mapping.source().equals(name)
                                 && mapping.target().equals(name))
                         .toList());
-        return Applied.hasEditions() ? single.after(network, Edition.stampAfter(clock), true) : single;
+        return single.after(network, Edition.stampAfter(clock), true);
     }
 
     private static SortedMap<String, Long> export(PeerClient client, Peer peer, Path to) throws IOException {

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.crosswalk.client.PeerClient;
 import org.crosswalk.credentials.PrivateFiles;
-import org.crosswalk.process.Applied;
 import org.crosswalk.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,16 +180,12 @@ class ChangesTest {
     }
 
     @Test
-    void aRetiredPeersRowsAreKeptByTheCoreThatCan() throws Exception {
+    void aRetiredPeersRowsCanBeKept() throws Exception {
         PrivateFiles.deleteAll(net.resolve("peers/north"));
         PrivateFiles.deleteAll(net.resolve("mappings"));
-        if (Applied.hasEditions()) {
-            assertThat(apply("--keep-rows")).contains("stays as it is: peer north is retired");
-        } else {
-            assertThat(run(1, "apply", net, "--keep-rows")).contains("cannot keep rows");
-        }
+        assertThat(apply("--keep-rows")).contains("stays as it is: peer north is retired");
         site.kill("south");
-        run(Applied.hasEditions() ? 0 : 1, "up", net, "--data", site.data());
+        run(0, "up", net, "--data", site.data());
         run(0, "sql", net, "south", "DELETE FROM student WHERE id = 1");
         assertThat(site.students("south")).isEqualTo(2);
     }

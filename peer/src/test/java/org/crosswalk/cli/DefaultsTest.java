@@ -78,9 +78,10 @@ class DefaultsTest {
         }
         site.up();
         site.settle();
-        // Its own student has a NULL there, as if it had followed both changes.
+        // Its own student is older than that default, and stays, with a year that is not known.
+        assertThat(year("south", 2)).contains("placeholder");
         assertThat(site.client("south").held(null, 10).findValuesAsText("reason"))
-                .containsExactly("not_null");
+                .isEmpty();
     }
 
     /** The store then has no note of the column, as if an earlier release had added it. */

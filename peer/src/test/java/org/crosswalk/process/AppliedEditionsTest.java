@@ -11,9 +11,9 @@ import java.util.List;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.Sources;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Change;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

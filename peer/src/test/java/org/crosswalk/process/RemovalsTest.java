@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
-import org.crosswalk.recovery.Change;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

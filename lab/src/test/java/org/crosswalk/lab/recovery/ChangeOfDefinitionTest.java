@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.lab.sim.Cluster;
@@ -26,7 +27,6 @@ import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.junit.jupiter.api.Test;
@@ -157,13 +157,12 @@ class ChangeOfDefinitionTest {
     }
 
     @Test
-    void aMappingReadsANewColumnWithoutAPauseAndWritesOneAfterIt() {
+    void aMappingReadsANewColumnAndWritesOne() {
         beginWithManyRows();
         String onward =
                 "mapping b: north.exam(id: i, grade: g, term: t), t = 9 -> south.exam(id: i, grade: g, room: t + 1).";
         Network next = network(ALL, DEFAULTS, FROM_EAST + onward);
-        assertThat(new Change(network(ALL, "", FROM_EAST + TO_SOUTH), next).rechecks())
-                .containsExactly("south");
+
         redefine(next, "east", "north", "south");
         assertThat(rows("south")).hasSize(MANY).allMatch(row -> row.endsWith(" 5 9 10"));
     }

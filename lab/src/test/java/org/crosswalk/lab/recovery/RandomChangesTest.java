@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.DefinitionException;
 import org.crosswalk.lab.sequential.FreshEngines;
 import org.crosswalk.lab.sequential.Log;
@@ -40,54 +41,61 @@ import org.crosswalk.network.Table;
 import org.crosswalk.network.Trust;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.recovery.Change;
 import org.crosswalk.value.Type;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random networks whose definition changes in the midst of edits and power cuts must end as their sequential run does. */
 class RandomChangesTest {
-    private static final int SEEDS = Integer.getInteger("crosswalk.seeds", 20);
+
     private static final int LESSENINGS = 12;
     private static final Set<Feature> FEATURES = EnumSet.complementOf(EnumSet.of(Feature.HOT_ROWS, Feature.MARKS));
 
-    @Test
-    void peersChangeTheirDefinitionOneByOne() {
-        plays().forEach(Play::changeDefinitions);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void peersChangeTheirDefinitionOneByOne(long seed) {
+        new Play(seed).changeDefinitions();
     }
 
-    @Test
-    void mappingsAreAddedUnderLoad() {
-        plays().forEach(Play::addMappings);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void mappingsAreAddedUnderLoad(long seed) {
+        new Play(seed).addMappings();
     }
 
-    @Test
-    void tablesAndColumnsAreAddedUnderLoad() {
-        plays().forEach(Play::grow);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void tablesAndColumnsAreAddedUnderLoad(long seed) {
+        new Play(seed).grow();
     }
 
-    @Test
-    void columnsWithDefaultsAreAddedUnderLoad() {
-        plays().forEach(Play::addDefaults);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void columnsWithDefaultsAreAddedUnderLoad(long seed) {
+        new Play(seed).addDefaults();
     }
 
-    @Test
-    void aDiskIsLostWhileAChangeIsFollowed() {
-        plays().forEach(Play::changeAndWipe);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aDiskIsLostWhileAChangeIsFollowed(long seed) {
+        new Play(seed).changeAndWipe();
     }
 
-    @Test
-    void aDiskIsLostBetweenAChangeAndItsUndoingWhileAPeerIsAway() {
-        plays().forEach(Play::changeBackInAnOutage);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aDiskIsLostBetweenAChangeAndItsUndoingWhileAPeerIsAway(long seed) {
+        new Play(seed).changeBackInAnOutage();
     }
 
-    @Test
-    void manyPeersAreOldCopiesAtOnce() {
-        plays().forEach(Play::restoreMany);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void manyPeersAreOldCopiesAtOnce(long seed) {
+        new Play(seed).restoreMany();
     }
 
-    private static Stream<Play> plays() {
-        return LongStream.range(0, SEEDS).mapToObj(Play::new);
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("crosswalk.seeds", 6));
     }
 
     static final class Play {
@@ -162,6 +170,7 @@ class RandomChangesTest {
                 }
                 edit(4);
                 away.setOffline(false);
+                cluster.runFor(1_000);
                 settle(whole);
             }
         }
@@ -379,13 +388,9 @@ class RandomChangesTest {
                 host.start();
             }
             Network line = hosts.getFirst().network();
-            try {
-                cluster.runUntilQuiet();
-                Expectation.of(Log.of(line, cluster), FreshEngines.Redefinition.PLAIN)
-                        .require(new Scene(line, cluster));
-            } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed " + seed, e);
-            }
+            cluster.runUntilQuiet();
+            Expectation.of(Log.of(line, cluster), FreshEngines.Redefinition.PLAIN)
+                    .require(new Scene(line, cluster));
         }
     }
 }

@@ -129,7 +129,7 @@ public final class HiddenMatches {
         }
         Set<Event> exceptions = new HashSet<>(0);
         for (Hidden hidden : ofRow.values()) {
-            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches || hasShownMember(hidden);
+            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches || hasShownMember(row, hidden);
             if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
                 rows.reach(row, Tau.NONE);
             }
@@ -139,15 +139,16 @@ public final class HiddenMatches {
     }
 
     /** The sum is too low if the end of a match shows while its start is held. So each member is counted by itself, and never below zero. */
-    private boolean hasShownMember(Hidden hidden) {
+    private boolean hasShownMember(Row row, Hidden hidden) {
         if (!visibility.hasHolds() || batch.get(endedKey(hidden.tally)) == null) {
             return false;
         }
         Map<Tau, Long> shown = new HashMap<>();
         boolean hasHeld = false;
         for (Tally.Entry entry : new Tally(batch, hidden.tally).ever().toList()) {
-            long arrived = entry.sum() - pendingMatches(entry, hidden.tally);
-            if (visibility.isHeld(visibility.writer(entry.tau().txn(), hidden.feed))) {
+            Tau txn = heldWith(row, hidden, entry);
+            long arrived = entry.sum() - pendingMatches(txn, entry, hidden.tally);
+            if (visibility.isHeld(visibility.writer(txn, hidden.feed))) {
                 hasHeld |= arrived != 0;
             } else {
                 shown.put(entry.member(), Math.max(0, shown.getOrDefault(entry.member(), 0L) + arrived));
@@ -156,9 +157,22 @@ public final class HiddenMatches {
         return hasHeld && shown.values().stream().anyMatch(matches -> matches > 0);
     }
 
+    /** What an edition gives or ends is held with those who wrote it. */
+    private Tau heldWith(Row row, Hidden hidden, Tally.Entry entry) {
+        if (!entry.tau().isEdition()) {
+            return entry.tau().txn();
+        }
+        rows.reach(row, Tau.NONE);
+        return row.events.stream()
+                .filter(event -> event.source == hidden.source() && event.kind == State.START)
+                .findFirst()
+                .map(start -> start.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0))
+                .orElse(entry.tau().txn());
+    }
+
     /** The tally has these already, but they must change nothing for readers. */
-    private long pendingMatches(Tally.Entry entry, long tally) {
-        return Part.allOf(batch, entry.tau().txn()).stream()
+    private long pendingMatches(Tau txn, Tally.Entry entry, long tally) {
+        return Part.allOf(batch, txn).stream()
                 .filter(part -> visibility.isPending(part.serial()))
                 .flatMap(part -> part.counts().stream())
                 .filter(count -> count.tally() == tally

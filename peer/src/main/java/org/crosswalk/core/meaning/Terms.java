@@ -180,10 +180,7 @@ final class Terms {
             } else if (recursion.deduces(target.id)) {
                 requireNonNull(rule.frontiers().get(slot)).forEach(known -> parts.value(spelled(known)));
             } else {
-                List<Integer> deciding =
-                        rule.deciding(requireNonNull(rule.frontiers().get(slot)));
-                List<Integer> sources =
-                        (deciding.isEmpty() ? rule.atoms() : deciding.stream().limit(1)).toList();
+                List<Integer> sources = rule.sourcesOf(slot);
                 if (mayBeOld && oldName(slot, sources.stream()) instanceof Value old) {
                     return old;
                 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -168,6 +169,12 @@ public final class Rule {
                 .min()
                 .orElseThrow();
         return Places.of(targets.indexOf(targetOf(atom)), column);
+    }
+
+    /** The body atoms whose rows an invented id stands for, if it has neither a name nor a shared key. */
+    public List<Integer> sourcesOf(int variable) {
+        List<Integer> deciding = deciding(Objects.requireNonNull(frontiers().get(variable)));
+        return deciding.isEmpty() ? atoms().toList() : deciding.subList(0, 1);
     }
 
     public @Nullable FirstText firstText(int variable) {

@@ -1,4 +1,4 @@
-package org.crosswalk.recovery;
+package org.crosswalk.definition;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.MapDifference;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -22,7 +23,6 @@ import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
-import org.crosswalk.plan.Namings;
 import org.crosswalk.value.Value;
 
 /** What a new definition would change. Tables are named as {@code peer.table}. */
@@ -40,8 +40,9 @@ public record Change(Network before, Network after) {
     }
 
     public Difference mappings() {
-        return compare(network ->
-                Maps.transformValues(Maps.uniqueIndex(network.mappings(), Mapping::name), Definition::meaning));
+        return compare(network -> Maps.transformValues(
+                Maps.uniqueIndex(network.mappings(), Mapping::name),
+                mapping -> List.of(mapping.source(), mapping.target(), mapping.variables(), mapping.text())));
     }
 
     /** Of the peers that stay. */
@@ -51,7 +52,8 @@ public record Change(Network before, Network after) {
             staying()
                     .forEach(peer -> network.peer(peer)
                             .tables()
-                            .forEach((name, table) -> tables.put(peer + "." + name, Definition.meaning(table))));
+                            .forEach((name, table) ->
+                                    tables.put(peer + "." + name, List.of(table.columns(), constraints(table)))));
             return tables;
         });
     }
@@ -66,12 +68,6 @@ public record Change(Network before, Network after) {
         return Sets.intersection(before.peers().keySet(), after.peers().keySet());
     }
 
-    /** False if only addresses, indexes or comments differ. */
-    public boolean bearsOnRows() {
-        return Definition.of(before, before.peers().firstKey()).fingerprint()
-                != Definition.of(after, after.peers().firstKey()).fingerprint();
-    }
-
     /** Why logs that were written under the old definition would be misread. */
     public List<String> dangers() {
         return dangers(FirstDefaults.NONE);
@@ -80,9 +76,49 @@ public record Change(Network before, Network after) {
     /** The same where some defaults have changed before. */
     public List<String> dangers(FirstDefaults defaults) {
         return staying().stream()
-                .flatMap(peer -> Definition.shapesOf(before.peer(peer)).stream()
-                        .flatMap(shape -> shape.dangerIn(after.peer(peer), defaults).stream()))
+                .flatMap(peer -> before.peer(peer).tables().values().stream()
+                        .flatMap(old -> danger(old, after.peer(peer), defaults).stream()
+                                .map(danger -> "in table %s.%s, %s".formatted(peer, old.name(), danger))))
                 .toList();
+    }
+
+    private static Optional<String> danger(Table old, Peer peer, FirstDefaults defaults) {
+        Table table = peer.tables().get(old.name());
+        if (table == null) {
+            return Optional.of("rows may have been entered, so it cannot be removed or renamed");
+        }
+        for (int i = 0; i < old.columns().size(); i++) {
+            Table.Column was = old.columns().get(i);
+            if (table.position(was.name()) != i
+                    || !table.columns().get(i).type().equals(was.type())) {
+                return Optional.of(
+                        "column %d is no longer %s %s, and a column cannot be removed, renamed, moved or given another type"
+                                .formatted(i + 1, was.name(), was.type()));
+            }
+        }
+        for (int i = old.columns().size(); i < table.columns().size(); i++) {
+            Table.Column added = table.columns().get(i);
+            if (added.notNull()
+                    && !added.defaultValue().isReal()
+                    && !defaults.of(peer.name(), table, i).isReal()) {
+                return Optional.of("the new column " + added.name()
+                        + " is NOT NULL, so the rows that are there need a DEFAULT for it");
+            }
+        }
+        return table.key().equals(old.key()) ? Optional.empty() : Optional.of("the primary key has changed");
+    }
+
+    /** A column that may be NULL and has no default is no part of them. */
+    private static List<Object> constraints(Table table) {
+        return List.of(
+                table.columns().stream()
+                        .filter(column ->
+                                column.notNull() || column.defaultValue().isReal())
+                        .toList(),
+                table.key(),
+                table.uniques(),
+                table.foreignKeys(),
+                table.checks().stream().map(Table.Check::condition).toList());
     }
 
     /** The old default of each column whose default changes, by {@link FirstDefaults#name}. */
@@ -104,13 +140,6 @@ public record Change(Network before, Network after) {
         return replaced;
     }
 
-    /** The key columns whose invented ids get other placeholders. Edits and fills stay with the old ones, and so leave their rows. */
-    public SortedSet<String> renamedIds() {
-        return mappings().all().findAny().isEmpty() && tables().changed().isEmpty()
-                ? new TreeSet<>()
-                : new Namings(before).replacedIn(new Namings(after));
-    }
-
     /** The peers that go through their rows before they answer again. */
     public SortedSet<String> rechecks() {
         return staying().stream()
@@ -118,13 +147,12 @@ public record Change(Network before, Network after) {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** A default or a constraint changes, other than the default and NOT NULL of a new column that no mapping writes. */
+    /** A default or a constraint changes, other than the default and NOT NULL of a new column. */
     private boolean isRechecked(String peer, Table old) {
         Table table = after.peer(peer).tables().get(old.name());
-        int width = old.columns().size();
         return table != null
-                && (!Definition.constraints(old).equals(Definition.constraints(table.narrowed(width)))
-                        || Definition.defaulted(table, width).anyMatch(column -> after.writes(peer, table, column)));
+                && !constraints(old)
+                        .equals(constraints(table.narrowed(old.columns().size())));
     }
 
     /** The tables whose rows may change: those that the change names, all that mappings lead to from there, and all of a peer with new constraints. */
@@ -140,7 +168,7 @@ public record Change(Network before, Network after) {
                 first.addAll(heads);
             }
         }
-        SortedSet<String> reached = new TreeSet<>();
+        TreeSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
         reached.removeIf(table -> !after.peers().containsKey(peerOf(table)));
         rechecks().stream().flatMap(this::tablesOf).forEach(reached::add);

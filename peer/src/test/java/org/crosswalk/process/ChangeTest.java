@@ -1,16 +1,16 @@
-package org.crosswalk.recovery;
+package org.crosswalk.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import org.crosswalk.core.program.InventedIds;
+import org.crosswalk.definition.Change;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
-import org.crosswalk.process.Applied;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeTest {
     private static final String PEOPLE =
@@ -27,14 +27,13 @@ class ChangeTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "mapping people: north.student(id: s, name: n, email: e) -> south.person(id: p, name: n, email: e).",
-                "mapping persons: north.student(id: s, name: n) -> south.person(id: p, name: n).",
-                "mapping people: north.student(id: s, name: n) -> south.person(id: q, name: n)."
+                "mapping persons: north.student(id: s, name: n) -> south.person(id: p, name: upper(n)).",
+                "mapping people: north.pupil(id: s, name: n) -> south.person(id: p, name: n)."
             })
     void aChangeThatRenamesInventedIdsIsRefusedUnlessForced(String mapping) {
         Change change = new Change(people(PEOPLE), people(mapping));
 
-        assertThat(change.renamedIds()).containsExactly("south.person.id");
+        assertThat(InventedIds.renamed(change.before(), change.after())).containsExactly("south.person.id");
         assertThatThrownBy(() -> Applied.requireNoneRenamed(change)).hasMessageContaining("--rename-ids");
     }
 
@@ -44,31 +43,29 @@ class ChangeTest {
                 "",
                 "mapping people: north.student(id: s, name: n), s > 5 -> south.person(id: p, name: upper(n)).",
                 "mapping people: north.student(name: n, id: s) -> south.person(id: p, name: n).",
+                "mapping people: north.student(id: s, name: n, email: e) -> south.person(id: p, name: n, email: e).",
+                "mapping persons: north.student(id: s, name: n) -> south.person(id: p, name: n).",
+                "mapping people: north.student(id: s, name: n) -> south.person(id: q, name: n).",
                 PEOPLE + " mapping more: north.student(id: s, email: e) -> south.person(id: p, email: e)."
             })
     void oneThatKeepsThemOrDropsTheirRowsIsNot(String mapping) {
-        assertThat(new Change(people(PEOPLE), people(mapping)).renamedIds()).isEmpty();
+        assertThat(InventedIds.renamed(people(PEOPLE), people(mapping))).isEmpty();
     }
 
     @Test
-    void aMappingThatClosesOrOpensACycleRenamesTheIdsOnIt() {
+    void norIsOneThatClosesOrOpensACycle() {
         String out = "mapping people: north.student(id: s, name: n) -> south.person(id: p, number: s, name: n).";
         String back = "mapping back: south.person(number: s, name: n) -> north.student(id: s, name: n).";
 
-        assertThat(new Change(people(out), people(out + back)).renamedIds()).containsExactly("south.person.id");
-        assertThat(new Change(people(out + back), people(out)).renamedIds()).containsExactly("south.person.id");
-    }
-
-    @Test
-    @ExpectedToFail("a placeholder's name has the number of its variable in it")
-    void aMappingCanCarryOneMoreColumnAndKeepItsInventedIds() {
-        String wider = PEOPLE.replace("name: n", "name: n, email: e");
-        assertThat(new Change(people(PEOPLE), people(wider)).renamedIds()).isEmpty();
+        assertThat(InventedIds.renamed(people(out), people(out + back))).isEmpty();
+        assertThat(InventedIds.renamed(people(out + back), people(out))).isEmpty();
     }
 
     private static Network people(String mappings) {
         return NetworkReader.read(Map.of(
-                "peers/north/schema.sql", "CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, email TEXT);",
+                "peers/north/schema.sql",
+                        "CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, email TEXT);"
+                                + " CREATE TABLE pupil (id INTEGER PRIMARY KEY, name TEXT);",
                 "peers/north/peer.toml", "api = \"north:1\"\nlink = \"north:2\"",
                 "peers/south/schema.sql",
                         "CREATE TABLE person (id INTEGER PRIMARY KEY, name TEXT, email TEXT, number INTEGER);",
