@@ -1,10 +1,13 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -89,21 +92,38 @@ public final class Editor implements VisibleRows {
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
         if (events == null
-                || (!plan.hasLocalMappings
-                        && events.changes().stream().allMatch(change -> change.rel.naming == null))) {
+                || (!plan.hasLocalMappings && events.changes().stream().allMatch(change -> !change.rel.speaksHere))) {
             return null;
         }
         Tables now = new Tables(plan, rows.present());
         for (Change change : events.changes()) {
-            if (!change.rel.isBindings
-                    && change.kind != State.ERASE
-                    && !shows(change, now.row(change.rel, change.row), events)) {
+            if (change.rel.isBindings
+                    ? !counts(change, now.binding)
+                    : change.kind != State.ERASE && !shows(change, rowOf(change, now), events)) {
                 return new Outcome.Refused(
                         "would_not_show",
                         change.rel.table.describe(change.rel.table.key(), change.row) + " would not show this edit");
             }
         }
         return null;
+    }
+
+    /** A fill that takes another row's id is left to the constraints. */
+    private static boolean counts(Change fill, Binding binding) {
+        Value id = fill.row.getFirst();
+        return binding.resolve(id)
+                        .equals(requireNonNull(fill.body.cell(Binding.OFFER)).value())
+                || (binding.clash(id) instanceof Binding.Clash clash && clash.isFault());
+    }
+
+    /** Null for an own row that a correction has given another key, whatever is under its old one. */
+    private static @Nullable Image rowOf(Change change, Tables now) {
+        Image row = now.row(change.rel, change.row);
+        return row != null
+                        && row.parts().stream()
+                                .anyMatch(part -> part.life().births.has(change.body.birth()))
+                ? row
+                : null;
     }
 
     private boolean shows(Change change, @Nullable Image row, OwnEvents logged) {

@@ -121,11 +121,12 @@ final class OwnEvents {
 
     private void update(Draft draft, Image base) {
         Image.Piece own = base.own();
+        Image met = draft.rel.naming != null && draft.hasTyped(draft.rel.naming) ? rowThatItJoins(draft) : null;
         Cell[] cells = new Cell[draft.rel.width];
         for (int c = 0; c < cells.length; c++) {
             if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
                 Tau saw = Tau.max(
-                        saw(base.cells().get(c)),
+                        Tau.max(saw(base.cells().get(c)), sawInJoined(met, draft, c)),
                         draft.spelled[c] instanceof Value.Null ? base.winner(c).age() : Tau.NONE);
                 cells[c] = cell(
                         draft.spelled[c],
@@ -158,9 +159,7 @@ final class OwnEvents {
         Image met = rowThatItJoins(draft);
         Cell[] cells = new Cell[rel.width];
         for (int c = 0; c < cells.length; c++) {
-            Tau saw = met == null || met.values()[c].equals(draft.values[c])
-                    ? Tau.NONE
-                    : saw(met.cells().get(c));
+            Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
                 cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
             } else if (rel.keyPlace[c] < 0 && draft.base != null) {
@@ -179,6 +178,15 @@ final class OwnEvents {
         if (draft.base != null && moved != null) {
             clearAgain(draft, draft.base, key, birth);
         }
+    }
+
+    /** A value that another peer has given too replaces nothing. */
+    private Tau sawInJoined(@Nullable Image met, Draft draft, int column) {
+        return met == null
+                        || (met.values()[column].equals(draft.values[column])
+                                && met.winner(column).route().size() > 1)
+                ? Tau.NONE
+                : saw(met.cells().get(column));
     }
 
     /** An own row keeps its default for good. Null if that is the one that its column came with. */

@@ -109,7 +109,9 @@ final class Deduction {
         List<Image> all = new ArrayList<>(rows.size());
         for (Image row : rows) {
             Set<List<Value>> seen = row.witnesses().size() == 1
-                            || (row.parts().size() == 1 && row.cells().stream().allMatch(cells -> cells.size() == 1))
+                            || (row.parts().size() == 1
+                                    && row.cells().stream()
+                                            .allMatch(cells -> cells.size() == 1 && !isCyclesBlank(cells.getFirst())))
                     ? null
                     : new HashSet<>();
             for (Image.Witness witness : row.witnesses()) {
@@ -133,7 +135,15 @@ final class Deduction {
             Cell said = place >= 0
                     ? witness.claim().support().with(witness.part().key().get(place), Cell.Kind.ENTERED)
                     : witness.claim().cell(c);
-            if (said != null
+            if (place < 0 && isCyclesBlank(row.winner(c))) {
+                cells.set(
+                        c,
+                        List.of(
+                                said != null
+                                        ? said.before(null)
+                                        : witness.claim().support().with(Value.NULL, Cell.Kind.NULL)));
+                values[c] = cells.get(c).getFirst().value();
+            } else if (said != null
                     && (place >= 0
                             || (said.kind() == Cell.Kind.PLACEHOLDER
                                     && Unknown.isNameless(said.value())
@@ -145,6 +155,11 @@ final class Deduction {
         List<Image.Witness> witnesses = new ArrayList<>(row.witnesses());
         witnesses.addFirst(witness);
         return tables.resolved(new Image(row.rel(), row.parts(), witnesses, cells, values));
+    }
+
+    /** Such a value may rest on the very match that has read NULL in its place, and so must not end that. */
+    private static boolean isCyclesBlank(Cell cell) {
+        return Unknown.BLANK.is(cell.value()) && Unknown.markOf(cell.value()) != 0;
     }
 
     /** It has two steps, since a route of one is an own value's. */

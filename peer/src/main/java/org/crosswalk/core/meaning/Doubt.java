@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.value.Tau;
@@ -25,11 +26,8 @@ record Doubt(int seen, int until) {
 
     /** {@code before} is the binding as the last transaction left it. */
     Doubt next(State before, State now, int round) {
-        List<Cell> reasons = now.inputs.stream()
-                .map(input -> input.claim().cell(Binding.FOUND))
-                .filter(Objects::nonNull)
-                .toList();
-        if (until != 0 || reasons.isEmpty()) {
+        List<Cell> reasons = reasons(now);
+        if (until != 0 || reasons.isEmpty() || (seen == 0 && reasons.equals(reasons(before)))) {
             return this;
         }
         int oldest = (int) (reasons.stream()
@@ -41,6 +39,14 @@ record Doubt(int seen, int until) {
         boolean hasLost = (seen != 0 && seen != oldest)
                 || before.inputs.stream().anyMatch(was -> isWeakened(was, now.statementOf(was.source())));
         return new Doubt(oldest, hasLost ? round + ROUNDS : 0);
+    }
+
+    private static List<Cell> reasons(State binding) {
+        return binding.inputs.stream()
+                .map(input -> input.claim().cell(Binding.FOUND))
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingInt(Cell::hashCode))
+                .toList();
     }
 
     private static boolean isWeakened(Statement before, @Nullable Statement now) {

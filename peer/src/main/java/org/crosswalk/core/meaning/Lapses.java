@@ -1,9 +1,14 @@
 package org.crosswalk.core.meaning;
 
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,57 +16,65 @@ import org.jspecify.annotations.Nullable;
  * that was, and goes on sending the corrections of that moment, as a ghost does. So they can still be undone.
  */
 final class Lapses {
-    /** A cell of a row at home. */
-    private record Place(int table, Address row, int column) {}
-
     private final Speaker speaker;
 
-    /** The cells that it had sent a correction to, and that no match has led to so far. */
-    private final Set<Place> unreached = new HashSet<>(0);
+    /** The cells that it had sent a correction to and that no present match has led to, each with when its last match ended. */
+    private final Map<Long, Tau> unreached = new HashMap<>(0);
 
-    /** While it recalls a moment: those that were unreached before. */
-    private @Nullable Set<Place> sought;
+    private final List<Said.Lapse> recalled = new ArrayList<>(0);
+    private @Nullable Tau moment;
 
-    private Stamps needed = Stamps.NONE;
-
-    Lapses(Speaker speaker, List<Given> said) {
+    Lapses(Speaker speaker, List<Given> said, List<Said.Lapse> known) {
         this.speaker = speaker;
         for (Given given : said) {
             for (int c = 0; given.isReturn() && c < given.claim().cells().length; c++) {
                 if (given.claim().cell(c) instanceof Cell cell && cell.isCorrection()) {
                     Address row = new Address(given.row(), given.claim().birth());
-                    unreached.add(new Place(speaker.plan.wiring.tableOf(given.head()), row, c));
+                    unreached.put(hash(speaker.plan.wiring.tableOf(given.head()), row, c), speaker.txn);
                 }
             }
         }
+        known.forEach(lapse -> unreached.replace(lapse.cell(), lapse.ended()));
+    }
+
+    private static long hash(int table, Address row, int column) {
+        return Derivation.mix(
+                Derivation.mix(Route.place(table, column), row.key().hashCode()),
+                row.birth().hash());
     }
 
     /** Notes that a match leads to this cell, and says whether it may speak there. */
     boolean reach(Target target, Address row, int column) {
-        if (!unreached.isEmpty()) {
-            unreached.remove(new Place(target.table, row, column));
+        if (unreached.isEmpty()) {
+            return true;
         }
-        return sought == null || sought.contains(new Place(target.table, row, column));
+        long cell = hash(target.table, row, column);
+        if (moment == null) {
+            unreached.remove(cell);
+            return true;
+        }
+        return moment.equals(unreached.get(cell)) && recalled.add(new Said.Lapse(cell, moment));
     }
 
     boolean isRecalling() {
-        return sought != null;
+        return moment != null;
     }
 
-    /** To be called once all present matches have spoken. {@code known} are the moments that it has needed until now. */
-    void recall(Stamps known) {
-        Stamps moments = unreached.isEmpty() ? Stamps.NONE : known.with(Stamps.of(speaker.txn));
-        for (int i = moments.size() - 1; i >= 0 && !unreached.isEmpty(); i--) {
-            int before = unreached.size();
-            sought = Set.copyOf(unreached);
-            new Ghosts(speaker).speakAsBefore(moments.get(i));
-            sought = null;
-            needed = unreached.size() < before ? needed.with(Stamps.of(moments.get(i))) : needed;
+    /** To be called once all present matches have spoken. */
+    void recall() {
+        for (Tau ended : unreached.isEmpty() ? Set.<Tau>of() : new TreeSet<>(unreached.values())) {
+            moment = ended;
+            new Ghosts(speaker).speakAsBefore(ended);
         }
+        moment = null;
     }
 
-    /** The transactions that ended the matches which it has recalled. */
-    Stamps needed() {
-        return needed;
+    List<Said.Lapse> recalled() {
+        return recalled.isEmpty()
+                ? List.of()
+                : recalled.stream()
+                        .distinct()
+                        .sorted(Comparator.comparingLong(Said.Lapse::cell))
+                        .toList();
     }
 }

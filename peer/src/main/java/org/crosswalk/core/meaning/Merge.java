@@ -108,14 +108,15 @@ final class Merge {
         }
     }
 
-    /** An own value replaces what its author saw. A NULL hides that, and this peer's earlier values. */
+    /** An own value replaces what its author saw. A NULL hides that, what its own transaction derives, and this peer's earlier values. */
     private static void type(List<Cell> typed, List<Cell> cells, @Nullable Cell filler) {
         typed.sort(Comparator.comparing(Cell::age));
         int first = 0;
         for (int i = 0; i < typed.size(); i++) {
             Cell edit = typed.get(i);
             if (edit.kind() == Cell.Kind.NULL) {
-                cells.removeIf(cell -> cell.age().isAtMost(edit.saw()) || cell.equals(filler));
+                cells.removeIf(cell ->
+                        cell.age().isAtMost(edit.saw()) || cell.age().equals(edit.age()) || cell.equals(filler));
                 first = i;
             }
             cells.replaceAll(cell -> cell.age().isAtMost(edit.saw()) ? cell.replaced() : cell);

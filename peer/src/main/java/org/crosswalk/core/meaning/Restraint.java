@@ -24,13 +24,14 @@ final class Restraint {
         if (round >= plan.atlas.lastRound) {
             return withholding(wanted, last.claims(), last.erasures(), last.flips());
         } else if (last.withheld() != 0 && last.flips() == 0 && fingerprint(wanted) == last.withheld()) {
-            return last;
+            return last.saying(last.claims(), wanted.erasures());
         }
+        boolean isUndecided = speaker.isUndecided;
         int lag = rel.isBindings ? doubt.asLag() : plan.atlas.recurses() ? lag(last, round) : 0;
-        if (lag == 0) {
-            return bounded(wanted, last);
+        Said said = bounded(lag == 0 ? wanted : paced(wanted, last, round, lag), last);
+        if (isUndecided && said.withheld() == 0) {
+            said = said.withholding(said.stoppedAt(), fingerprint(speaker.wanted(said)));
         }
-        Said said = bounded(paced(wanted, last, round, lag), last);
         return said.restrained(said.flips(), lag);
     }
 
@@ -67,8 +68,9 @@ final class Restraint {
         return given.claim().is(Claim.DEDUCED);
     }
 
+    /** A return can end its own match also round a recursion. */
     private boolean canFlip(Given given) {
-        return plan.atlas.canFlip(given.head());
+        return plan.atlas.canFlip(given.head()) || given.isReturn();
     }
 
     private Said bounded(Said wanted, Said last) {

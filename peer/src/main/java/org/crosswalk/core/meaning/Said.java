@@ -20,7 +20,7 @@ import org.crosswalk.value.Value;
  * @param earlier the last few returns that it no longer gives. An undo can bring one back
  * @param erasures the deletes and NULLs that it passes on in this transaction
  * @param told the placeholders that it has ever copied to each peer
- * @param lapses the transactions that ended the matches whose corrections it still sends
+ * @param lapses the matches that have ended, and whose corrections it still sends
  * @param stoppedAt the mapping at which it has stopped the chase, or -1
  * @param flips how often it has taken back a claim in this transaction
  * @param withheld if it has flipped too often, the hash of what it would say instead; else 0
@@ -31,7 +31,7 @@ public record Said(
         List<Given> earlier,
         List<Given> erasures,
         List<Told> told,
-        Stamps lapses,
+        List<Lapse> lapses,
         int stoppedAt,
         int flips,
         int withheld,
@@ -40,12 +40,15 @@ public record Said(
     /** An id went into a key or a reference, so the peer may have entered rows of its own under it. */
     public record Told(int peer, Value placeholder, boolean isId) {}
 
+    /** @param cell a hash of the cell at home */
+    public record Lapse(long cell, Tau ended) {}
+
     /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}. */
     public interface Sink {
         void accept(Given given, int kind, Claim body);
     }
 
-    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), Stamps.NONE, -1, 0, 0, 0);
+    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), List.of(), -1, 0, 0, 0);
 
     Said saying(List<Given> others, List<Given> passed) {
         return new Said(others, earlier, passed, told, lapses, stoppedAt, flips, withheld, lag);
@@ -148,7 +151,7 @@ public record Said(
             }
         }
         return out.list(told, one -> out.number(one.peer).value(one.placeholder).flag(one.isId))
-                .taus(lapses.stream().toArray(Tau[]::new));
+                .list(lapses, lapse -> out.fixed64(lapse.cell).tau(lapse.ended));
     }
 
     public static Said read(Decoder in, Tau txn) {
@@ -169,7 +172,7 @@ public record Said(
                 in.list(given),
                 in.list(given),
                 in.list(() -> new Told(in.integer(), in.value(), in.flag())),
-                new Stamps(in.taus()),
+                in.list(() -> new Lapse(in.fixed64(), in.tau())),
                 stoppedAt,
                 flips & 63,
                 withheld,

@@ -39,6 +39,9 @@ public final class Speaker {
     List<Given> memory = List.of();
 
     boolean hasRecalled;
+    /** Having said what it wants to, it might want to say something else. */
+    boolean isUndecided;
+
     /** What it said in the round before. */
     List<Given> lastRound = List.of();
     /** In the pass that sends deletes on, over the rows as they were before the transaction. */
@@ -49,7 +52,7 @@ public final class Speaker {
     Observer observer = Observer.NONE;
 
     final Rules rules;
-    Lapses lapses = new Lapses(this, List.of());
+    Lapses lapses = new Lapses(this, List.of(), List.of());
 
     final boolean isLocal;
     private List<Given> claims = List.of();
@@ -93,7 +96,7 @@ public final class Speaker {
         return new Restraint(this).apply(wanted, last, round, doubt);
     }
 
-    /** What it says must be what it would say again, having said it. */
+    /** What it says must be what it would say again, having said it.  */
     Said wanted(Said before) {
         if (rel == plan.keyedEdits) {
             KeyedEdit.speak(this);
@@ -102,20 +105,22 @@ public final class Speaker {
         List<Given> said = before.claims();
         List<Given> earlier = before.earlier();
         speak(said, earlier, before.lapses());
-        for (int turn = 0;
-                turn < MOST_TURNS
-                        && hasRecalled
-                        && !both(claims, superseded(said, earlier)).equals(memory);
-                turn++) {
-            speak(claims, superseded(said, earlier), lapses.needed());
+        for (int turn = 0; turn < MOST_TURNS && mayChangeItsMind(before); turn++) {
+            speak(claims, superseded(said, earlier), lapses.recalled());
         }
+        isUndecided = mayChangeItsMind(before);
         if (rel.isHeeded(txn)) {
             isErasing = true;
             speakFor(tables.before(txn));
             isErasing = false;
         }
         return new Said(
-                claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.needed(), stoppedAt, 0, 0, 0);
+                claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.recalled(), stoppedAt, 0, 0, 0);
+    }
+
+    private boolean mayChangeItsMind(Said before) {
+        return hasRecalled
+                && !both(claims, superseded(before.claims(), before.earlier())).equals(memory);
     }
 
     static List<Given> both(List<Given> some, List<Given> others) {
@@ -136,8 +141,8 @@ public final class Speaker {
         return returns;
     }
 
-    private void speak(List<Given> said, List<Given> earlier, Stamps lapsed) {
-        lapses = new Lapses(this, said);
+    private void speak(List<Given> said, List<Given> earlier, List<Said.Lapse> lapsed) {
+        lapses = new Lapses(this, said, lapsed);
         memory = both(said, earlier);
         standing = said.size();
         claims = new ArrayList<>();
@@ -151,7 +156,7 @@ public final class Speaker {
             return;
         }
         Image row = speakFor(tables);
-        lapses.recall(lapsed);
+        lapses.recall();
         for (Given name : names) {
             if (claims.stream()
                     .noneMatch(given -> given.head() == name.head()
