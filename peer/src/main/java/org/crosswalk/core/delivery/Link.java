@@ -259,6 +259,14 @@ public final class Link implements Neighbour {
         return isGreeted && !presence.isSilent();
     }
 
+    public long lastQueued() {
+        return lastSeq;
+    }
+
+    public boolean hasSent(long message) {
+        return window.sent() >= message;
+    }
+
     @Override
     public boolean hasBacklog() {
         return window.sent() < lastSeq;

@@ -43,6 +43,8 @@ abstract sealed class Job {
     static final class Resending extends Job {
         final Sweep inventory;
         final Resend resend;
+        /** The last message that was queued for the neighbour after its latest slice. */
+        long lastQueued;
 
         Resending(Core core, long id, Cause cause, Resend resend) {
             super(id, cause);

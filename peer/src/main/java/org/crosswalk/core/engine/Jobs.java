@@ -136,7 +136,11 @@ final class Jobs {
                 rerunning.notePace();
                 yield rerunning.firing.isDone();
             }
-            case Job.Resending resending -> resendSome(resending.inventory, resending.resend, job.cause);
+            case Job.Resending resending -> {
+                boolean isDone = resendSome(resending.inventory, resending.resend, job.cause);
+                resending.lastQueued = resending.inventory.link().lastQueued();
+                yield isDone;
+            }
             case Job.Sweeping sweeping -> sweepSome(sweeping.sweep, job.cause);
         };
     }
@@ -317,7 +321,7 @@ final class Jobs {
      */
     private boolean isDue(Job any, Tau horizon) {
         if (!(any instanceof Job.Rerunning job)) {
-            return true;
+            return !awaitsItsLink(any);
         } else if (job.releaseMs > core.delivery.nowMs()) {
             return false;
         } else if (job.waitsForHorizon()) {
@@ -327,6 +331,13 @@ final class Jobs {
                 || job.cause.isRepair()
                 || debt.openWeight() <= core.limits.unsealedRows() / 2
                 || core.delivery.horizon.hasMoved;
+    }
+
+    /** A resend keeps pace with its link. One between two peers that recover cannot, since neither may be taking messages yet. */
+    private boolean awaitsItsLink(Job job) {
+        return job instanceof Job.Resending resending
+                && !core.meta.isRecovering
+                && !resending.inventory.link().hasSent(resending.lastQueued);
     }
 
     boolean isDue() {
@@ -341,7 +352,8 @@ final class Jobs {
         return wakeAtMs;
     }
 
+    /** A resend that waits for its link does not count: the neighbour may be away for long. */
     boolean isEmpty() {
-        return jobs.isEmpty();
+        return jobs.isEmpty() || jobs.stream().allMatch(this::awaitsItsLink);
     }
 }
