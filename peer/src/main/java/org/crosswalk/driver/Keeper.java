@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.crosswalk.core.storage.Limits;
@@ -51,11 +52,13 @@ public final class Keeper {
     private final DataFolder data;
     private final Links links;
     private final LastVersion lastVersion;
+    private final RecentRequests recentRequests;
     private final Meters meters = new Meters();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private volatile Instance instance;
     private volatile @Nullable UnavailableException failure;
     private volatile boolean diskFull;
+    private volatile Predicate<String> wasCommittedBeforeRestore = _ -> false;
     private boolean isDamaged;
 
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
@@ -76,6 +79,7 @@ public final class Keeper {
         this.data = data;
         this.links = links;
         lastVersion = new LastVersion(credentials);
+        recentRequests = new RecentRequests(credentials.folder(), credentials.peerKey(), RecentRequests.USUAL_COUNT);
         this.instance = open(data.openStore());
     }
 
@@ -102,14 +106,28 @@ public final class Keeper {
     }
 
     public CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
-        if (!diskFull) {
-            return instance.submit(id, edits);
+        if (diskFull) {
+            // Repeating a first answer takes no room.
+            return firstAnswerOr(noRoom(), id, edits);
+        } else if (id == null) {
+            return instance.submit(null, edits);
+        } else if (wasCommittedBeforeRestore.test(id)) {
+            return firstAnswerOr(notBackYet(), id, edits);
         }
-        // Repeating a first answer takes no room.
+        return instance.submit(id, edits).thenApply(outcome -> {
+            if (outcome instanceof Outcome.Committed) {
+                recentRequests.note(id);
+            }
+            return outcome;
+        });
+    }
+
+    private CompletableFuture<Outcome> firstAnswerOr(
+            UnavailableException refusal, @Nullable String id, List<Edit> edits) {
         return instance.read(engine -> engine.answerTo(id, edits))
                 .exceptionally(_ -> Optional.empty())
                 .thenCompose(first -> first.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> CompletableFuture.failedFuture(noRoom())));
+                        .orElseGet(() -> CompletableFuture.failedFuture(refusal)));
     }
 
     /** Checks the running store, and copies it into a new folder on the same disk. */
@@ -172,6 +190,13 @@ public final class Keeper {
                 UnavailableException.DISK_FULL, "the peer's disk is full; it takes edits again when there is room");
     }
 
+    private UnavailableException notBackYet() {
+        return new UnavailableException(
+                "recovering",
+                "this request was committed after the backup that " + name
+                        + " runs on; it gets its answer once a neighbour has given it back");
+    }
+
     private static UnavailableException stuck() {
         return new UnavailableException(
                 "engine_stuck", "the engine has written nothing for a minute of one turn; edits wait until that ends");
@@ -210,6 +235,9 @@ public final class Keeper {
             Upgrade.endIfDue(store, network.peer(name), data);
             lastVersion.check(store);
             isRestored = CoreKind.chosen().isRestored(store);
+            // Without a neighbour, what the backup lacks is lost, and has to be sent again.
+            wasCommittedBeforeRestore =
+                    isRestored && !network.neighbours(name).isEmpty() ? recentRequests.noted() : _ -> false;
             Identity identity = new Identity(
                     name,
                     credentials.networkKey(),

@@ -32,6 +32,7 @@ class SnapshotsTest {
 
     private final Map<String, RunningPeer> peers = new HashMap<>();
     private Network network;
+    private JsonNode answerThatTheCopyHas;
     private JsonNode firstAnswer;
 
     @BeforeEach
@@ -44,7 +45,7 @@ class SnapshotsTest {
                 .students("north", "east")
                 .read();
         start("north", "south", "east");
-        client("north").commit(insertStudents(1, 1));
+        answerThatTheCopyHas = client("north").commit(insertStudents(1, 1));
         await("all have it", () -> students("south") == 1 && students("east") == 1);
         stop("north", "east");
         copy(data("north"), data("copy"));
@@ -90,6 +91,18 @@ class SnapshotsTest {
         start("south");
         await("north has its log back", () -> client("north").answers() && hasTwoStudents());
         assertThat(client("north").commit(insertStudents(2, 1))).isEqualTo(firstAnswer);
+    }
+
+    @Test
+    void withNoNeighbourItDoesNotCommitALostRequestAgain() throws Exception {
+        putTheCopyBack();
+        start("north");
+
+        assertThatThrownBy(() -> client("north").commit(insertStudents(2, 1)))
+                .isInstanceOfSatisfying(
+                        ApiException.class, error -> assertThat(error.code()).isEqualTo("recovering"));
+        assertThat(client("north").commit(insertStudents(1, 1))).isEqualTo(answerThatTheCopyHas);
+        assertThat(students("north")).isEqualTo(1);
     }
 
     @Test
