@@ -97,24 +97,23 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                 .toList();
     }
 
-    /** The insert of an own row that has a new key. It keeps the birth of the row that the edit before it takes away. */
+    /** The insert of an own row that has a new key. It keeps the birth, and the ages of the values, of the row that the edit before it takes away. */
     private Claim moved(Speaker speaker, Tables then, Cell[] cells) {
         List<Value> before =
                 List.of(speaker.key.getFirst(), new Value.Int(((Value.Int) speaker.key.getLast()).value() - 1));
-        Tau birth = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
-                        && then.row(
-                                        rel,
-                                        of(
-                                                        speaker.plan,
-                                                        leaving.statements
-                                                                .getFirst()
-                                                                .claim())
-                                                .spelled(then))
-                                instanceof Image former
-                        && former.own() instanceof Image.Piece own
-                ? own.life().birth
-                : body.birth();
-        return new Claim(birth, body.support(), List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells);
+        Image former = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
+                ? then.row(rel, of(speaker.plan, leaving.statements.getFirst().claim()).spelled(then))
+                : null;
+        if (former == null || !(former.own() instanceof Image.Piece own)) {
+            return body.withCells(cells);
+        }
+        for (int c = 0; c < cells.length; c++) {
+            if (cells[c] instanceof Cell cell && cell.value().equals(former.winner(c).value())) {
+                Tau age = former.winner(c).age();
+                cells[c] = new Cell(cell.value(), cell.kind(), cell.verb(), age, age, cell.causes(), cell.needs(), cell.taint(), cell.route(), former.winner(c).saw(), null);
+            }
+        }
+        return new Claim(own.life().birth, body.support(), List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells);
     }
 
     /** Readers know a row by another birth while its first insert is held. An update is then for the row of its own time. */
