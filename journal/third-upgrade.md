@@ -1,45 +1,54 @@
 # Upgrading to the third core
 
-**State: the translation works, and a peer cannot use it yet.** With `CROSSWALK_CORE=third` a peer refuses a folder of formats 4 to 9, and leaves it as it is.
-
 ## The problem
-What users stored must open whole. The third core keeps timelines of rows and of what each has said, and none of that is in an old store.
+What users stored must open whole, peer by peer in any order, a laptop offline too. The third core keeps timelines of rows and of what each has said, and none of that is in an old store.
+Its one repair can compute them from the peers' logs, but only with every neighbour there, and it answers 503 meanwhile.
 
-## Options
+## What is translated
 
 | option | result |
 |---|---|
-| Translate the state: each shown row, with its stamps and spellings | In the prototype, 112 faults in 1,438 points of the scenarios. A grade no longer stayed at home after its visit, since the visit was gone |
-| **Translate the history: the old log, page by page, and compute the rest again** | 1 fault there |
-| Keep the second core for old transactions | Not tried: it would never be deleted |
+| The state: each shown row, with its stamps and spellings | In the prototype, 112 faults in 1,438 points of the scenarios. A grade no longer stayed at home after its visit, since the visit was gone |
+| **The history: the old log, page by page. The rest is computed again** | 1 fault there |
+| Nothing: keep the second core for old transactions | Not tried: it would never be deleted |
 
 An old edit names no birth, so it becomes a *keyed edit*, whose row is looked up on replay. Old transactions keep their clocks and ids, and come before all new ones. The first edition numbers its peers by their old hash, so that equal clocks keep their order.
 
-`Conversion` only reads the old store, and writes a new one that has nothing but the translated log, the used blocks of ids and the mark of a recovery. The usual repair does the rest. So a crash or a full disk on the way leaves the old store whole.
+## What a peer shows meanwhile
+
+| option | why not |
+|---|---|
+| 503, as after a lost disk | A laptop could not be upgraded offline, and the first campus would be down until the last is done |
+| Inherit each neighbour's rows as claims of its earlier life, be ready at once, and repair link by link | Upgraded neighbours would exchange at once. But the first tables would be a translation of the state, which is the option with 112 faults, and edits would name births that later change. It also needs a second kind of repair. Not built |
+| The core without mappings, with the old rows as own inserts | Without mappings it knows no placeholder ids, so a fill would be a new key. It would also cost a second load of all rows. Not built |
+| **A picture: plain rows with indexes, and plain SQL on them** | It shows exactly what the old release did, and needs nothing of an old format but the shown rows. The price is that campuses exchange nothing until all are upgraded |
+
+An edit on the picture is stored as clients name it: table, key and cells. The core gets it as a keyed edit, through the log if its repair has yet to read that, and else as an ordinary transaction once it is ready. So the repair has no new case for edits during a recovery.
+
+A later format can use the same way: keep the log and the deposits, copy the shown rows into a picture, and repair.
+
+## Laptops
+A campus has its laptop's log only encrypted. But its old rows say which inserts, values and deletes came from that laptop, and with which stamps. Those are entered as keyed edits *on the laptop's link*.
+So the laptop's first repair finds them in the campus's inventory of its earlier lives, does not say them again, and the usual sweep takes them back. No code retracts a stand-in.
+
+The campus keeps its laptops disconnected until it is ready, also those that are there. Otherwise there would be two cases, and a race between them.
+
+I expected to need each stand-in's true birth, which the old row has only as a hash. It does not: an edit whose birth is gone already goes to the row of its time.
+
+## Smaller decisions
+- **Old transactions count as sealed.** They have no waves, and travel only in repairs. Were they open until their origin's repair ends, every peer would keep all of history in the heap.
+- **Deposits stay in the old cipher.** Their keeper cannot open them. The origin tries that cipher on what comes back, and translates before it replays. So a lost disk, a backup and a store that was recovering are one case.
+- **The label's rename commits the conversion.** The new store is made beside the old one, and each opening finishes or deletes it by what the label says.
+- **The picture ends as a new definition is taken up:** requests wait while the store is opened anew. One step with all differences would keep streams alive, but needs a second path for differences that are too many.
+
+## What failed
+| fault | found by | cure |
+|---|---|---|
+| A picture began at step 0, which the copy for SQL takes for empty tables. Virtual time did not see it | the tests with real processes | it begins at step 1 |
+| A campus that ranks its laptop higher lost its correction of a stand-in when the laptop returned, since a stand-in looks like an own value, which no edit needs to replace | `ConversionTest` | an edit replaces what another peer has authored, whatever its route |
+| A laptop that had missed a change numbered peers and tables differently | reading | a store on its picture translates its log again for another first edition |
+| An own row that got a new key on the picture lost the host's edits, and a new code of an own course went home as a correction | `PictureTest`, in 11 of 40 seeds | a keyed edit can name a former key, and an update goes to the own row alone |
+
+`PictureTest` types the same random edits on pictures and on upgraded peers that are offline, and compares every answer and the final tables.
 
 ## Results
-The prototype had read only dumps. `ConversionTest` reads the real RocksDB folders of 8910e27, d496f29, fc44f179 and 6bd11ff6 (formats 4, 6, 7 and 8), edits on, undoes an old transaction by its old id, and compares every table.
-All four end with the tables that 6bd11ff6 showed, and with their own placeholders and holds. My first guess was to expect each release's own tables. That failed three times, each time on a row that a later release had mended.
-
-`crosswalk-lab upgrade scenarios/[0-9]* scenarios/models` plays each scenario on the second core (format 9) up to a line, converts every disk, and plays on. The scenario's own expectations judge the rest, but for those about steps.
-It takes each line at which a run of transactions begins or ends, up to the scenario's first fault.
-
-| at da2c8b31 | points |
-|---|---|
-| every row, placeholder and hold stays, and the rest passes | 1,950 |
-| some placeholders get other names, and the rest passes | 265 |
-| a row or a hold changes, and the rest passes | 104 |
-| **the rest fails** | **140** |
-| the second core falls short before that line | 43 |
-
-I read about twenty of the changes. Most looked like the second core's known bugs, or the rulings of the new meaning. None has been diagnosed.
-
-A first run had crashes in the reader of pages. The reader was right: some lines stand for many sentences, and the harness converted a converted disk.
-
-## What is missing, worst first
-1. **Placeholders get other names** where a table's ids are shared with a laptop or another peer, or a code was corrected. Most failures are only a later line that expects the old name. But in some an edit under the old name is refused as a missing row (`UpgradePointTest`).
-2. **A converted peer waits for all its neighbours**, laptops too, as after a lost disk. So peers cannot be upgraded one at a time. The plan is to serve an editable picture of the old rows meanwhile, and to take what an absent laptop had given from the old store, as the claims of its earlier life.
-3. A backup, or a store that was recovering, is refused: the end of its log lies with its neighbours, in the old cipher. Those deposits are not carried over either.
-4. Some tables stay as wrong as the second core had them, as in `4-a-resit-in-one-transaction-ends-the-old-exam`. I suspect that the fault is in the log itself.
-5. The list of changed rows for the operator; a column's first default after a change of definition; the rename that commits the new store.
-6. The translator keeps a peer's own events in the heap.
