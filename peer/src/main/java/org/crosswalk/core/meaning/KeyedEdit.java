@@ -27,7 +27,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                 .before(body.exists() ? body.support() : null);
         List<Home> address =
                 List.of(new Home(rel.index, body.birth(), key, false), new Home(rel.index, seen, List.of(), false));
-        return new Claim(stamp, support, address, stamp, 0, body.flags(), Tau.NONE, body.cells());
+        return new Claim(stamp, support, address, stamp, body.depth(), body.flags(), Tau.NONE, body.cells());
     }
 
     private static KeyedEdit of(Plan plan, Claim claim) {
@@ -44,7 +44,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                         support.next(),
                         List.of(),
                         support.saw(),
-                        0,
+                        claim.depth(),
                         claim.flags(),
                         Tau.NONE,
                         claim.cells()));

@@ -85,8 +85,8 @@ public record RowEdit(
         Tau seen = seenClock == 0 ? Tau.NONE : Tau.stamp(seenClock + 1, 0);
         Entering entering = new Entering(rel, stamp, seen, plan.atlas.taint(stamp.origin()));
         Claim body = switch (kind) {
-            case INSERT -> entering.insert(place, 0, cells, defaults);
-            case ARRIVE -> entering.insert(place, Claim.MOVED, cells, defaults);
+            case INSERT -> entering.insert(place, stamp.origin() == plan.self ? 0 : 1, 0, cells, defaults);
+            case ARRIVE -> entering.insert(place, 0, Claim.MOVED, cells, defaults);
             case UPDATE -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.UPDATE));
             case CORRECTION -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.CORRECTION));
             case DELETE -> new Claim(Tau.NONE, null, List.of(), seen, 0, 0, Tau.NONE, new Cell[0]);
@@ -111,7 +111,7 @@ public record RowEdit(
     }
 
     private record Entering(Rel rel, Tau stamp, Tau seen, Taint taint) {
-        Claim insert(int place, int flags, Map<Integer, Value> entered, Map<Integer, Value> defaults) {
+        Claim insert(int place, int depth, int flags, Map<Integer, Value> entered, Map<Integer, Value> defaults) {
             Cell[] all = cells(entered, Cell.Verb.INSERT);
             defaults.forEach((column, value) -> {
                 if (!value.equals(rel.firstDefault(column))) {
@@ -121,7 +121,7 @@ public record RowEdit(
             });
             Cell exists =
                     new Entering(rel, stamp, Tau.NONE, taint).cell(rel.key[0], new Value.Bool(true), Cell.Verb.INSERT);
-            return new Claim(stamp.inRound(place), exists, List.of(), stamp, 0, flags, Tau.NONE, all);
+            return new Claim(stamp.inRound(place), exists, List.of(), stamp, depth, flags, Tau.NONE, all);
         }
 
         Cell[] cells(Map<Integer, Value> entered, Cell.Verb verb) {
