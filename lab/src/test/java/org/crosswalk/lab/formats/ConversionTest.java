@@ -1,5 +1,6 @@
 package org.crosswalk.lab.formats;
 
+import org.crosswalk.lab.sim.MemoryStore;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.formats.OldNetwork.commit;
@@ -48,6 +49,8 @@ class ConversionTest {
     /** The laptop has entered this exam, with a 7. */
     private static final String REGRADE =
             "north {'op': 'update', 'table': 'exam', 'key': {'student': 3, 'course': 'LAW2'}, 'set': {'grade': 9}}";
+
+    private static final String STRIKE = "laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW2'}}";
 
     @TempDir
     static Path folder;
@@ -159,9 +162,23 @@ class ConversionTest {
     void whatStoodInForTheLaptopKeepsNothingAliveThatItHasDeleted() throws IOException {
         Cluster cluster = latest.converted(0);
         cluster.startAll();
-        commit(cluster, "laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW2'}}");
+        commit(cluster, STRIKE);
         assertThat(rows(cluster.hosts())).contains("north.exam[3, 'LAW2', 7]");
         connectAll(cluster);
+        assertThat(rows(cluster.hosts())).noneMatch(row -> row.contains("[3, 'LAW2'"));
+    }
+
+    @Test
+    void aCopyOfACampusFromDuringItsUpgradeIsPutBackAfterTheLaptopHasReturned() throws IOException {
+        Cluster cluster = latest.converted(0);
+        MemoryStore copy = cluster.host("north").disk().copy();
+        connectAll(cluster);
+        cluster.host("north").restore(copy);
+        connectAll(cluster);
+        commit(cluster, LATER);
+        undo(cluster, latest);
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+        commit(cluster, STRIKE);
         assertThat(rows(cluster.hosts())).noneMatch(row -> row.contains("[3, 'LAW2'"));
     }
 
