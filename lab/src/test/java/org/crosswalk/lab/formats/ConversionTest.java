@@ -1,6 +1,6 @@
 package org.crosswalk.lab.formats;
 
-import org.crosswalk.lab.sim.MemoryStore;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.formats.OldNetwork.commit;
@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Network;
@@ -50,7 +51,8 @@ class ConversionTest {
     private static final String REGRADE =
             "north {'op': 'update', 'table': 'exam', 'key': {'student': 3, 'course': 'LAW2'}, 'set': {'grade': 9}}";
 
-    private static final String STRIKE = "laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW2'}}";
+    private static final String STRIKE =
+            "laptop {'op': 'delete', 'table': 'grade', 'key': {'student': 3, 'course': 'LAW2'}}";
 
     @TempDir
     static Path folder;
@@ -60,13 +62,13 @@ class ConversionTest {
 
     @BeforeAll
     static void unpack() throws IOException {
-        latest = new OldNetwork(LATEST, folder);
+        latest = new OldNetwork(LATEST + "-edits", folder);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"8910e27", "d496f29", "fc44f179", "6bd11ff6", LATEST})
     void editsGoOnAndRowsPlaceholdersAndHoldsStay(String release, @TempDir Path own) throws IOException {
-        OldNetwork old = new OldNetwork(release, own);
+        OldNetwork old = new OldNetwork(release + "-edits", own);
         Cluster cluster = old.converted(0);
         connectAll(cluster);
         commit(cluster, LATER);
@@ -182,17 +184,50 @@ class ConversionTest {
         assertThat(rows(cluster.hosts())).noneMatch(row -> row.contains("[3, 'LAW2'"));
     }
 
+    @Test
+    void aCampusThatIsNotUpgradedCanBeRetiredAndPutBackLater() throws IOException {
+        Cluster cluster = latest.converted(0);
+        List<Host> others =
+                Stream.of("north", "south", "laptop").map(cluster::host).toList();
+        others.forEach(Host::start);
+        commit(cluster, LATER);
+        assertThat(cluster.host("north").engine().status().waitingFor()).contains("west");
+
+        Network without = without("west", latest.definition());
+        others.forEach(host -> host.redefine(without));
+        others.forEach(Host::start);
+        cluster.runUntilQuiet();
+        assertThat(rows(others)).contains("south.exam[4, 502, 60, 'Law']").doesNotContain("north.exam[4, 'LAW2', 10]");
+
+        cluster.hosts().forEach(host -> host.redefine(latest.definition()));
+        connectAll(cluster);
+        undo(cluster, latest);
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+    }
+
+    /** {@code make-added.sh} tells what was entered. */
+    @Test
+    void aMappingThatWasAddedStillSendsNothingThatHadEndedBefore(@TempDir Path own) throws IOException {
+        StringBuilder sent = new StringBuilder();
+        Cluster cluster = new OldNetwork(LATEST + "-added", own).converted(0, new Observer() {
+            @Override
+            public void sent(String from, String to, byte[] frame) {
+                sent.append(new String(frame, UTF_8));
+            }
+        });
+        connectAll(cluster);
+        cluster.host("north").wipe();
+        connectAll(cluster);
+        assertThat(rows(List.of(cluster.host("west")))).contains("west.guest[1, 'Ada']", "west.guest[3, 'Cyril']");
+        assertThat(Stream.of("Ada", "Misspelt", "Expelled").filter(sent.toString()::contains))
+                .containsExactly("Ada");
+    }
+
     /** Its log was translated with other numbers for the peers and their tables. */
     @Test
     void aLaptopThatHadMissedAChangeTakesTheRightDefinitionAfterItsConversion() throws IOException {
         Cluster cluster = latest.converted(0);
-        Network whole = latest.definition();
-        Network outdated = new Network(
-                new TreeMap<>(Maps.filterKeys(whole.peers(), Set.of("north", "laptop")::contains)),
-                whole.mappings().stream()
-                        .filter(mapping ->
-                                List.of(mapping.source(), mapping.target()).contains("laptop"))
-                        .toList());
+        Network outdated = without("south", without("west", latest.definition()));
         Cluster away = new Cluster(outdated, 0, cluster.networkKey(), Timing.USUAL, new Observer() {});
         away.host("laptop").upgrade(latest.disk("laptop"));
         away.host("laptop").start();
@@ -205,6 +240,15 @@ class ConversionTest {
         commit(cluster, requireNonNull(isAtLaptop.get(false)));
         undo(cluster, latest);
         assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+    }
+
+    private static Network without(String peer, Network network) {
+        return new Network(
+                new TreeMap<>(Maps.filterKeys(network.peers(), name -> !name.equals(peer))),
+                network.mappings().stream()
+                        .filter(mapping ->
+                                !List.of(mapping.source(), mapping.target()).contains(peer))
+                        .toList());
     }
 
     private static Cluster apart(Cluster cluster) {

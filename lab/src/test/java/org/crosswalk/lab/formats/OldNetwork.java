@@ -35,17 +35,17 @@ import org.crosswalk.value.Value;
 import org.crosswalk.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** The network that {@code make-edits.sh} has run on an earlier release, with its peers' disks in memory. */
+/** The network that a script in {@code formats/} has run on an earlier release, with its peers' disks in memory. */
 final class OldNetwork {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Path folder;
     private final Map<String, MemoryStore> disks = new TreeMap<>();
 
-    OldNetwork(String release, Path folder) throws IOException {
+    OldNetwork(String archive, Path folder) throws IOException {
         this.folder = folder;
-        try (FileSystem files = FileSystems.newFileSystem(
-                        Path.of("../peer/src/test/resources/formats", release + "-edits.zip"));
+        try (FileSystem files =
+                        FileSystems.newFileSystem(Path.of("../peer/src/test/resources/formats", archive + ".zip"));
                 Stream<Path> entries = Files.walk(files.getPath("/"))) {
             for (Path entry : entries.filter(Files::isRegularFile).toList()) {
                 Path copy = folder.resolve("." + entry);
@@ -84,8 +84,12 @@ final class OldNetwork {
 
     /** Every disk is converted, and no peer is started. The laptop is offline. */
     Cluster converted(long seed) throws IOException {
+        return converted(seed, new Observer() {});
+    }
+
+    Cluster converted(long seed, Observer observer) throws IOException {
         byte[] key = Credentials.of(folder.resolve("network"), "north").networkKey();
-        Cluster cluster = new Cluster(definition(), seed, key, Timing.USUAL, new Observer() {});
+        Cluster cluster = new Cluster(definition(), seed, key, Timing.USUAL, observer);
         cluster.hosts().forEach(host -> host.upgrade(disk(host.name())));
         return cluster;
     }

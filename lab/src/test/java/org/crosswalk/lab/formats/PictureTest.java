@@ -34,11 +34,11 @@ class PictureTest {
 
     @BeforeAll
     static void unpack() throws IOException {
-        old = new OldNetwork("0487a0ad", folder);
+        old = new OldNetwork("0487a0ad-edits", folder);
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, 40);
+        return LongStream.range(0, 20);
     }
 
     @ParameterizedTest

@@ -88,7 +88,8 @@ final class Greetings {
         }
         meta.clock = Math.max(meta.clock, hello.clock());
         hasMetNeighbour = true;
-        if (!Runs.hasHad(batch, meta, hello.yourLife(), hello.yourRun(), hello.yourSerial())) {
+        if (!Runs.hasHad(batch, meta, hello.yourLife(), hello.yourRun(), hello.yourSerial())
+                || wasStoodInForTooLate(link, hello)) {
             isOldCopy = true;
             return;
         }
@@ -121,6 +122,16 @@ final class Greetings {
         if (link.isRecovering) {
             pages.oweAll(link);
         }
+    }
+
+    /** An upgrade has done without a laptop that had made its repair already, with another copy of this disk. */
+    private boolean wasStoodInForTooLate(Link link, Hello hello) {
+        return link.isLaptop
+                && !meta.isRecovering
+                && link.life == 0
+                && hello.life() != 0
+                && hello.yourLife() != 0
+                && hello.yourLife() != meta.life;
     }
 
     private void beginLife(Link link, long life, long nowMs) {

@@ -75,6 +75,11 @@ public final class Deposits {
         return shown;
     }
 
+    /** Whether a neighbour has given back a transaction that the log lacked. */
+    public boolean hasGotOwnEntry() {
+        return returns.hasGotOwnEntry();
+    }
+
     public OwnLog log() {
         return log;
     }

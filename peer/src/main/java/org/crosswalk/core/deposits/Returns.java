@@ -56,6 +56,7 @@ final class Returns {
     /** For each log that anybody here has asked for, by neighbour. */
     private final Map<Integer, List<Exchange>> byOrigin = new TreeMap<>();
 
+    private boolean hasGotOwnEntry;
     private boolean hasMissedOwnEntry;
     private boolean hasKeptAll;
 
@@ -104,6 +105,10 @@ final class Returns {
 
     boolean owes(Neighbour neighbour) {
         return any(neighbour, exchange -> exchange.isWanted && !exchange.isGiven);
+    }
+
+    boolean hasGotOwnEntry() {
+        return hasGotOwnEntry;
     }
 
     boolean hasMissedOwnEntry() {
@@ -207,6 +212,7 @@ final class Returns {
         }
         if (log.takeBack(stamp, encrypted)) {
             // The deposit with clock 1 is no transaction, but an earlier release's page of defaults.
+            hasGotOwnEntry |= stamp.clock() > 1;
             hasMissedOwnEntry |= stamp.clock() > 1 && (!meta.isRecovering || meta.repair.isSome());
         } else {
             losses.note(giver.name());

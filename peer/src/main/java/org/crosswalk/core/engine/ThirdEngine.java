@@ -273,6 +273,11 @@ public final class ThirdEngine implements Engine {
         return plan;
     }
 
+    /** Whether a neighbour has given back a transaction that its log lacked. */
+    public boolean hasGotOwnEntry() {
+        return core.delivery.deposits.hasGotOwnEntry();
+    }
+
     public boolean isRecovering() {
         return core.meta.isRecovering;
     }

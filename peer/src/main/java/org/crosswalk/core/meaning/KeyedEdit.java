@@ -102,15 +102,29 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         List<Value> before =
                 List.of(speaker.key.getFirst(), new Value.Int(((Value.Int) speaker.key.getLast()).value() - 1));
         Image former = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
-                ? then.row(rel, of(speaker.plan, leaving.statements.getFirst().claim()).spelled(then))
+                ? then.row(
+                        rel,
+                        of(speaker.plan, leaving.statements.getFirst().claim()).spelled(then))
                 : null;
         if (former == null || !(former.own() instanceof Image.Piece own)) {
             return body.withCells(cells);
         }
         for (int c = 0; c < cells.length; c++) {
-            if (cells[c] instanceof Cell cell && cell.value().equals(former.winner(c).value())) {
+            if (cells[c] instanceof Cell cell
+                    && cell.value().equals(former.winner(c).value())) {
                 Tau age = former.winner(c).age();
-                cells[c] = new Cell(cell.value(), cell.kind(), cell.verb(), age, age, cell.causes(), cell.needs(), cell.taint(), cell.route(), former.winner(c).saw(), null);
+                cells[c] = new Cell(
+                        cell.value(),
+                        cell.kind(),
+                        cell.verb(),
+                        age,
+                        age,
+                        cell.causes(),
+                        cell.needs(),
+                        cell.taint(),
+                        cell.route(),
+                        former.winner(c).saw(),
+                        null);
             }
         }
         return new Claim(own.life().birth, body.support(), List.of(), body.latest(), 0, body.flags(), Tau.NONE, cells);

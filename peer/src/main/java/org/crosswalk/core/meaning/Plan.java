@@ -223,12 +223,25 @@ public final class Plan {
     /** Only before any speaker has run towards another peer. */
     public void startLate(SortedMap<Tau, Tau> byEdition) {
         lateStarts.clear();
-        byEdition.forEach((edition, start) -> lateStarts.put(edition, Tau.max(start, start(edition, -1))));
+        byEdition.forEach((edition, start) ->
+                lateStarts.put(edition, edition.clock() == 0 ? start : Tau.max(start, start(edition, -1))));
         dateRules();
     }
 
+    /** Stands for the edition in which an earlier release added a mapping. That is before all that the network has on record. */
+    public static Tau oldEditionOf(int mapping) {
+        return new Tau(0, mapping, 1);
+    }
+
+    /** From when a mapping that an edition has brought counts for what is sent to a peer. */
+    Tau start(Tau edition, int mapping, int peer) {
+        return edition.isNone() && peer != self
+                ? lateStarts.getOrDefault(oldEditionOf(mapping), edition)
+                : start(edition, peer);
+    }
+
     /** From when an edition counts for what is sent to a peer. */
-    Tau start(Tau edition, int peer) {
+    private Tau start(Tau edition, int peer) {
         return peer != self && lateStarts.floorEntry(edition) instanceof Map.Entry<Tau, Tau> late
                 ? Tau.max(edition, late.getValue())
                 : edition;
@@ -244,7 +257,7 @@ public final class Plan {
     }
 
     private Tau from(Wiring.Wired rule) {
-        return start(rule.version().from(), rule.peer());
+        return start(rule.version().from(), rule.version().number(), rule.peer());
     }
 
     private Tau until(Wiring.Wired rule) {

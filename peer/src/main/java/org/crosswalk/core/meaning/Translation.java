@@ -77,7 +77,9 @@ final class Translation {
             for (Cell loser : front.subList(1, front.size())) {
                 Map<Spot, Cell> instead = Map.of(formula.operands().getFirst(), loser);
                 boolean isPast = loser.kind() == Cell.Kind.REPLACED
-                        && front.getFirst().age().isBefore(speaker.plan.start(rule.changed, target.peer))
+                        && front.getFirst()
+                                .age()
+                                .isBefore(speaker.plan.start(rule.changed, rule.version.number(), target.peer))
                         && front.getFirst().taint().isEmpty();
                 if (!isPast && Boolean.TRUE.equals(match.passes(terms.slots(instead)))) {
                     results = State.plus(results, of(formula, instead));

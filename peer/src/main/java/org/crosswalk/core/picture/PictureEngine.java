@@ -46,6 +46,7 @@ public final class PictureEngine implements Engine {
     private record Submission(long request, @Nullable String id, List<Edit> edits) {}
 
     private static final int EDITS_PER_TURN = 1_000;
+    private static final long PAUSE_MS = 1_000;
 
     private final Plan plan;
     private final Peer peer;
@@ -97,7 +98,7 @@ public final class PictureEngine implements Engine {
         return opened;
     }
 
-    /** Whether the peer is to be opened anew, so that the core takes the picture's place. Any thread may ask. */
+    /** Whether the peer is to be opened anew, since its picture is no longer to show. Any thread may ask. */
     public boolean hasServed() {
         return hasServed;
     }
@@ -106,6 +107,9 @@ public final class PictureEngine implements Engine {
     public Ready turn(long nowMs, long wallMs) {
         List<Ready.Answer> answers = commitSome(wallMs);
         boolean hasWorked = !core.isRecovering() && enterSome();
+        if (hasServed && state.stage == Stage.REPAIRING) {
+            return new Ready(false, List.of(), answers, List.of(), nowMs + PAUSE_MS);
+        }
         Ready ready = core.turn(nowMs, wallMs);
         hasWorked |= advance();
         batch.commit();
@@ -148,7 +152,9 @@ public final class PictureEngine implements Engine {
 
     /** Returns whether it has done anything. */
     private boolean advance() {
-        if (state.source == Source.RESTORED && core.status().links().stream().anyMatch(Status.Link::connected)) {
+        if (state.shows() && isFoundToBeOld()) {
+            // Only a core that is opened anew waits for its laptops again.
+            hasServed = state.standsInForLaptops();
             state.source = Source.OUTDATED;
         } else if (core.isRecovering()) {
             comparison = null;
@@ -165,6 +171,13 @@ public final class PictureEngine implements Engine {
         }
         state.save(batch);
         return true;
+    }
+
+    private boolean isFoundToBeOld() {
+        return core.hasGotOwnEntry()
+                || (state.stage != Stage.REPAIRING && core.isRecovering())
+                || (state.source == Source.RESTORED
+                        && core.status().links().stream().anyMatch(Status.Link::connected));
     }
 
     /** The other campuses' repairs may still bring old rows. */

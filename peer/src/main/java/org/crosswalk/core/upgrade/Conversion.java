@@ -76,7 +76,9 @@ public final class Conversion {
 
     private void run(@Nullable Version lastSeen) {
         old.forEachPage(page -> written(() -> page.keep(batch)));
-        new OldLog(plan, batch).translateMissing();
+        OldLog log = new OldLog(plan, batch);
+        log.keepStarts(old::startOf);
+        log.translateMissing();
         old.forEachBlockOfIds(
                 block -> written(() -> batch.put(Space.ID_BLOCK.key().number(block), Batch.NOTHING)));
         old.forEachDeposit(deposit -> written(() -> keep(deposit)));

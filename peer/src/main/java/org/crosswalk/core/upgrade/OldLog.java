@@ -1,18 +1,63 @@
 package org.crosswalk.core.upgrade;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.LogWriter;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Version;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.network.Edition;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
 import org.crosswalk.store.Decoder;
+import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 
 /** The pages of this peer's old log that a store has: from the conversion, or from the neighbours that kept them. */
 record OldLog(Plan plan, Batch batch) {
     /** Of the page that has the defaults which columns came with. */
     private static final long CLOCK_OF_DEFAULTS = 1;
+
+    /** Of the page that says since when each mapping has run, which no earlier release logged. */
+    private static final long CLOCK_OF_STARTS = 2;
+
+    /** A mapping that was added to the running network has sent nothing that had ended before, and the repair must not either. */
+    void keepStarts(IntToLongFunction byOldId) {
+        List<Integer> added = ownMappings()
+                .map(version -> OldIds.ofMapping(version.mapping()))
+                .filter(id -> byOldId.applyAsLong(id) > CLOCK_OF_STARTS)
+                .toList();
+        if (!added.isEmpty()) {
+            Encoder out = new Encoder().fixed64(CLOCK_OF_STARTS);
+            out.list(added, id -> out.fixed32(id).number(byOldId.applyAsLong(id)));
+            new OldDeposits.Page(false, out.toBytes()).keep(batch);
+        }
+    }
+
+    private void logStarts(byte[] page) {
+        Decoder in = new Decoder(page, Long.BYTES);
+        Map<Integer, Long> clocks = ImmutableMap.copyOf(in.list(() -> Map.entry(in.fixed32(), in.number())));
+        List<Change> starts = new ArrayList<>();
+        ownMappings().forEach(version -> {
+            if (clocks.get(OldIds.ofMapping(version.mapping())) instanceof Long clock) {
+                starts.add(Change.lateStart(plan, Plan.oldEditionOf(version.number()), Edition.stampAfter(clock - 1)));
+            }
+        });
+        LogWriter.putIfAbsent(batch, Tau.stamp(CLOCK_OF_STARTS, plan.self), starts, null);
+    }
+
+    private Stream<Version> ownMappings() {
+        return Atlas.of(plan.network.editions().getFirst()).numbers.versions().stream()
+                .filter(version -> plan.peer(version.mapping().source()) == plan.self);
+    }
 
     /** Logs those that the log lacks. A page is understood only after all before it, so all are read. It commits the batch. */
     void translateMissing() {
@@ -30,6 +75,8 @@ record OldLog(Plan plan, Batch batch) {
             OldDeposits.Page stored = OldDeposits.Page.read(record);
             if (stored.clock() == CLOCK_OF_DEFAULTS) {
                 translator.takeDefaults(stored.bytes());
+            } else if (stored.clock() == CLOCK_OF_STARTS) {
+                logStarts(stored.bytes());
             } else {
                 OldPage page =
                         stored.isOfFormatFour() ? FormatFour.read(stored.bytes()) : FormatSix.read(stored.bytes());

@@ -106,6 +106,11 @@ final class OldStore {
         return in.list(() -> new Shape(in.text(), in.text(), in.list(in::text)));
     }
 
+    /** The clock at which a mapping was added to the running network. It is 0 or 1 for one that has sent its whole past. */
+    long startOf(int mapping) {
+        return batch.counter("start of mapping " + mapping);
+    }
+
     boolean isOffline() {
         return batch.counter("kept offline") != 0;
     }

@@ -2,6 +2,7 @@ package org.crosswalk.core.upgrade.names;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
+import org.crosswalk.network.Mapping;
 
 /** The numbers that earlier releases made from names. */
 public final class OldIds {
@@ -13,6 +14,10 @@ public final class OldIds {
 
     public static int ofTable(String peer, String table) {
         return (int) role(peer + "." + table);
+    }
+
+    public static int ofMapping(Mapping mapping) {
+        return (int) role(String.join(" ", mapping.name(), mapping.source(), mapping.target()));
     }
 
     /** What the answer to an old transaction called its stamp. */
