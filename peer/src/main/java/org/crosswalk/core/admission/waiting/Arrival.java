@@ -198,7 +198,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
     }
 
-    /** This peer binds an id when it first hears of its row, and not again for a wave that repeats the row. */
+    /** This peer binds an id when it first hears of its row, and not again for a wave that repeats the row. A wave that only brings the id is not needed. */
     private void needBinding(PendingWrite write, Row row) {
         Plan plan = gate.plan();
         if (row.rel.naming == null
@@ -210,7 +210,8 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             if (event.feed() == 1
                     && event.stands()
                     && visibility.pendingWave(event.born) instanceof Tau other
-                    && !other.equals(write.wave())) {
+                    && !other.equals(write.wave())
+                    && row.events.stream().anyMatch(naming -> other.equals(visibility.pendingWave(naming.born)))) {
                 write.needs().add(other);
             }
         }

@@ -150,8 +150,10 @@ final class NoticeWriter {
             for (Cell cell = body.cells()[column]; cell != null; cell = cell.next()) {
                 boolean isUpdate = cell.author().equals(wave) && !cell.author().equals(body.root());
                 if (comes ? cell.kind() != Cell.Kind.NULL : !repeats || isUpdate) {
-                    effects.add(
-                            new Notice.Effect(comes ? Effect.carried(column) : Effect.written(column), cell.route()));
+                    // A return that begins says again what the row was entered with.
+                    boolean isCarried = comes || (!body.exists() && change.kind == State.START && cell.isInsert());
+                    effects.add(new Notice.Effect(
+                            isCarried ? Effect.carried(column) : Effect.written(column), cell.route()));
                 }
             }
         }

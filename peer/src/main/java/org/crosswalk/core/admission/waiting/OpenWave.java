@@ -28,6 +28,9 @@ final class OpenWave {
     /** The waves that are parked behind it. */
     final Set<Tau> waiters = new LinkedHashSet<>(0);
 
+    /** Whether clients find it among the holds. */
+    boolean isListed;
+
     private WaveState state = WaveState.UNDECIDED;
     private @Nullable Absence absence;
 
@@ -58,7 +61,7 @@ final class OpenWave {
 
     /** Only a parked wave is written. */
     void write(Encoder out) {
-        out.tau(stamp).signed(sinceMs).flag(hasShown).text(state.name());
+        out.tau(stamp).signed(sinceMs).flag(hasShown).flag(isListed).text(state.name());
         requireNonNull(absence)
                 .write(out)
                 .list(writes, write -> out.number(write.id()))
@@ -68,6 +71,7 @@ final class OpenWave {
 
     static OpenWave read(Decoder in, Batch batch) {
         OpenWave wave = new OpenWave(in.tau(), in.signed(), in.flag());
+        wave.isListed = in.flag();
         wave.state = WaveState.valueOf(in.text());
         wave.absence = Absence.read(in);
         wave.writes.addAll(in.list(() -> PendingWrite.load(batch, in.number())));

@@ -73,16 +73,16 @@ final class WaveTable {
         wave.writes.forEach(PendingWrite::dropParts);
         active.remove(wave.stamp);
         parked.put(wave.stamp, wave);
-        if (!isListable(wave.stamp)) {
+        list(wave, absence);
+        if (!wave.isListed) {
             unlisted.add(wave.stamp);
         }
-        list(wave, absence);
     }
 
     void admit(OpenWave wave) {
         wave.become(WaveState.ADMITTED);
         active.remove(wave.stamp);
-        if (wave.absence() != null && isListable(wave.stamp)) {
+        if (wave.isListed) {
             batch.delete(key(wave.stamp));
             firstListed = --listed == 0 ? Tau.NEVER : firstListed;
         }
@@ -90,16 +90,18 @@ final class WaveTable {
 
     /** The list is stored, since later waves may pass those on it. */
     void list(OpenWave wave, Absence absence) {
-        if (isListable(wave.stamp) && !absence.equals(wave.absence())) {
+        if ((wave.isListed || isListable(wave)) && !absence.equals(wave.absence())) {
             batch.put(key(wave.stamp), absence.write(new Encoder()));
-            listed += wave.absence() == null ? 1 : 0;
+            listed += wave.isListed ? 0 : 1;
+            wave.isListed = true;
             firstListed = Tau.min(firstListed, wave.stamp);
         }
         wave.setAbsence(absence);
     }
 
-    private boolean isListable(Tau stamp) {
-        return stamp.origin() != plan.self && !stamp.isRepair();
+    /** A transaction that shows is not held, although what an absent peer adds to it may wait. */
+    private boolean isListable(OpenWave wave) {
+        return wave.stamp.origin() != plan.self && !wave.stamp.isRepair() && !wave.hasShown;
     }
 
     private static Encoder key(Tau stamp) {
@@ -128,6 +130,7 @@ final class WaveTable {
                 (key, value) -> {
                     OpenWave wave = open.apply(Decoder.ofKey(key).tau());
                     wave.setAbsence(Absence.read(new Decoder(value)));
+                    wave.isListed = true;
                     listed++;
                     firstListed = Tau.min(firstListed, wave.stamp);
                 },
