@@ -3,15 +3,13 @@ package org.crosswalk.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** Runs the lab's judges on the third core, as their commands do. What they print says what is wrong. */
-@Tag("third")
+/** Runs the lab's judges, as their commands do. What they print says what is wrong. */
 class JudgesTest {
     @ParameterizedTest
     @ValueSource(

@@ -19,7 +19,6 @@ import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,7 +28,6 @@ class TangledRingTest {
 
     /** That promise fails here under some timings, so the next test judges it by a case that always fails. */
     @Test
-    @Tag("both")
     void everyPromiseHoldsButThatNeighboursGoOn() {
         List<Checker> checkers = Checker.all(10_000).stream()
                 .filter(checker -> !(checker instanceof ConnectedPeersGoOn))

@@ -9,11 +9,9 @@ import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sequential.SequentialRun;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.check.Registers;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Gives the oracle what west might show and hold, right and wrong. An exam is three numbers: id, seat and grade. */
-@Tag("third")
 class HoldsOracleTest {
     private final Registers registers = new Registers();
 

@@ -11,8 +11,14 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
-/** Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with the well one. */
+/**
+ * Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with the well one. It need not keep the second
+ * copy of home's log, since home has an archive.
+ */
 class BystanderTest implements Observer {
+    /** A stranger is told of fewer stuck grades than these. */
+    private static final int OVERHEARD = 300;
+
     private final Network network = network();
     private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
     private int grades;
@@ -43,7 +49,7 @@ class BystanderTest implements Observer {
     void whatAnOutageCostsAStrangerDoesNotGrowWithTheEdits() {
         cluster.startAll();
         cluster.host("troubled").setOffline(true);
-        enter(200);
+        enter(OVERHEARD);
         cluster.runUntilQuiet();
         long atFirst = toldStranger;
         enter(1_000);
@@ -60,10 +66,10 @@ class BystanderTest implements Observer {
     void norDoesItWhenTheStrangerConnectsAgain() {
         cluster.startAll();
         cluster.host("troubled").setOffline(true);
-        // It overhears the first claims.
+        // It overhears the first notices.
         enter(10);
         cluster.runUntilQuiet();
-        enter(200);
+        enter(OVERHEARD);
         cluster.runUntilQuiet();
         long atFirst = toldStranger;
         enter(1_000);
@@ -105,18 +111,20 @@ class BystanderTest implements Observer {
     private static Network network() {
         Map<String, String> files = new TreeMap<>();
         int port = 7_000;
-        for (String peer : List.of("home", "troubled", "well", "stranger")) {
+        for (String peer : List.of("home", "troubled", "well", "archive", "stranger")) {
             files.put(
                     "peers/" + peer + "/schema.sql",
                     "CREATE TABLE grade (id INTEGER PRIMARY KEY); CREATE TABLE course (id INTEGER PRIMARY KEY);");
             files.put(
                     "peers/" + peer + "/peer.toml",
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(++port, ++port));
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(port + 1, port + 2));
+            port += 2;
         }
         files.put("mappings/all.map", """
             mapping a: home.grade(id: i) -> troubled.grade(id: i).
             mapping b: home.grade(id: i) -> well.grade(id: i).
             mapping c: troubled.grade(id: i) -> well.grade(id: i).
+            mapping e: home.course(id: i) -> archive.course(id: i).
             mapping d: stranger.course(id: i) -> well.course(id: i).
             """);
         return NetworkReader.read(files);

@@ -10,13 +10,11 @@ import java.util.List;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** North and east feed south, which feeds east too. Both edit all the time, and west is added behind south while east is away.
  * The same change adds a column, so a repair with its whole past gets stuck on its way to east. */
-@Tag("both")
 class NewPeerInAnOutageTest {
     private static final String MAPPINGS = """
         mapping a: north.student(id: s, name: n) -> south.student(id: s, name: n).

@@ -52,7 +52,6 @@ class WaitingTest {
     }
 
     @Test
-    @ExpectedToFail("a stuck exam counts for other students only where this peer's rows give a reason")
     void aPeerWaitsForWhatAStuckExamDoesToItsCourse() {
         new Term(28).play();
         assertEquals(List.of(), halves);

@@ -104,6 +104,15 @@ final class Followers {
         return follower(link, page).mark;
     }
 
+    /** A hello has listed the page. */
+    void admit(Link link, Page page, boolean isFollowed) {
+        if (isFollowed) {
+            follower(link, page);
+        } else {
+            guest(link, page);
+        }
+    }
+
     void mention(Link link, Page page, Tau stamp) {
         Follower follower = follower(link, page);
         if (stamp.isAfter(follower.mark)) {

@@ -51,7 +51,7 @@ final class FrameWriter {
             }
         }
         if (!link.isRecovering && !link.hasBacklog()) {
-            link.presence.caughtUp(nowMs);
+            link.presence.caughtUp(nowMs, link.window.untakenSinceMs());
         }
     }
 

@@ -39,8 +39,16 @@ public record Notice(
         List<Effect> effects,
         @Nullable Value placeholder,
         boolean isPutOff) {
-    /** As {@code reach.Effect} numbers them, with the route of the row or of the value. */
-    public record Effect(int kind, Route route) {}
+    /**
+     * As {@code reach.Effect} numbers them, with the route of the row or of the value.
+     *
+     * @param repeated if a child only repeats an earlier update of its parent, the age of that. Else none
+     */
+    public record Effect(int kind, Route route, Tau repeated) {
+        public Effect(int kind, Route route) {
+            this(kind, route, Tau.NONE);
+        }
+    }
 
     /** One group with no notice. */
     static final byte[] NONE = new Encoder()
@@ -133,7 +141,10 @@ public record Notice(
                 .flag(isTested)
                 .fixed32(subject)
                 .list(constants, out::fixed32);
-        out.list(effects, effect -> effect.route.write(out.signed(effect.kind)));
+        out.list(effects, effect -> {
+            effect.route.write(out.signed(effect.kind));
+            out.tau(effect.repeated);
+        });
         out.flag(placeholder != null);
         if (placeholder != null) {
             out.value(placeholder);
@@ -161,7 +172,7 @@ public record Notice(
                         in.flag(),
                         in.fixed32(),
                         Set.copyOf(in.list(in::fixed32)),
-                        in.list(() -> new Effect((int) in.signed(), Route.read(in))),
+                        in.list(() -> new Effect((int) in.signed(), Route.read(in), in.tau())),
                         in.flag() ? in.value() : null,
                         isPutOff));
             }

@@ -70,6 +70,9 @@ final class Page {
     private long floor;
     private long wholeAt;
 
+    /** This peer has had something of the origin, or has asked for the page. Else it hears of it only as a guest. */
+    boolean isFollowed;
+
     /** What was told while the copy was not whole. */
     private Tau offeredMark = Tau.NONE;
 
@@ -93,6 +96,7 @@ final class Page {
         version = in.number();
         floor = in.number();
         wholeAt = in.number();
+        isFollowed = in.flag();
         if (version > 0) {
             batch.scan(log(), key(floor), (key, value) -> {
                 Entry entry = entry(key, value);
@@ -106,7 +110,12 @@ final class Page {
     void save() {
         batch.put(
                 Space.PAGE.key().number(origin),
-                new Encoder().tau(mark).number(version).number(floor).number(wholeAt));
+                new Encoder()
+                        .tau(mark)
+                        .number(version)
+                        .number(floor)
+                        .number(wholeAt)
+                        .flag(isFollowed));
     }
 
     Tau mark() {

@@ -48,15 +48,21 @@ public final class Pages {
 
     /** What a neighbour says in its hello: how much it has of each page, and which seals it waits for. */
     record Summary(List<Known> pages, List<Tau> awaited) {
-        record Known(int origin, Tau mark, long version) {}
+        record Known(int origin, Tau mark, long version, boolean isFollowed) {}
 
         void write(Encoder out) {
-            out.list(pages, page -> out.number(page.origin).tau(page.mark).number(page.version))
+            out.list(
+                            pages,
+                            page -> out.number(page.origin)
+                                    .tau(page.mark)
+                                    .number(page.version)
+                                    .flag(page.isFollowed))
                     .list(awaited, out::tau);
         }
 
         static Summary read(Decoder in) {
-            return new Summary(in.list(() -> new Known(in.integer(), in.tau(), in.number())), in.list(in::tau));
+            return new Summary(
+                    in.list(() -> new Known(in.integer(), in.tau(), in.number(), in.flag())), in.list(in::tau));
         }
     }
 
@@ -161,6 +167,15 @@ public final class Pages {
         requests.ask(wave);
     }
 
+    /** From now on, every new connection is to tell of this origin's page. */
+    public void keepFollowing(int origin) {
+        Page page = page(origin);
+        if (!page.isFollowed) {
+            page.isFollowed = true;
+            changed.add(page);
+        }
+    }
+
     /** All of an origin's waves up to this one have arrived everywhere. */
     Tau lastWhole(int origin) {
         return page(origin).lastWhole();
@@ -219,6 +234,7 @@ public final class Pages {
         followers.has(link, page, telling.mark, telling.stretch == null ? 0 : telling.stretch.reached());
         if (!telling.isToGuest) {
             requests.told(link, page.origin);
+            keepFollowing(page.origin);
         }
     }
 
@@ -229,7 +245,7 @@ public final class Pages {
 
     void take(Link link, Summary summary) {
         for (Summary.Known known : summary.pages) {
-            followers.follow(link, page(known.origin));
+            followers.admit(link, page(known.origin), known.isFollowed);
             followers.has(link, page(known.origin), known.mark, known.version);
         }
         summary.awaited.forEach(wave -> mention(link, wave));
@@ -239,7 +255,7 @@ public final class Pages {
         return new Summary(
                 pages.values().stream()
                         .filter(page -> page.mark().isSome() || page.version() > 0)
-                        .map(page -> new Summary.Known(page.origin, page.mark(), page.version()))
+                        .map(page -> new Summary.Known(page.origin, page.mark(), page.version(), page.isFollowed))
                         .toList(),
                 List.copyOf(listener.awaited()));
     }

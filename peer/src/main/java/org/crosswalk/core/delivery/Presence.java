@@ -11,7 +11,7 @@ package org.crosswalk.core.delivery;
  *                     or a message has waited for 4 s with both ends idle, so the line is too slow
  * SILENT to AWAITED   the same process is heard again within 6 s
  * SILENT to BEHIND    it is heard later, or has restarted
- * BEHIND to AWAITED   it has been sent its whole backlog
+ * BEHIND to AWAITED   it has been sent its whole backlog, and has taken all but the last 2 s of that, or either end is busy
  * </pre>
  *
  * <p>A busy neighbour is never absent. Going on without one costs notices, and sets the origins free to commit more, so under overload it
@@ -86,7 +86,7 @@ final class Presence {
         if (state == State.SILENT) {
             // Its backlog is short. Were it to stay behind, a load that keeps it busy would never let it catch up.
             state = nowMs < timedOutMs + FORGIVEN_MS ? State.AWAITED : State.BEHIND;
-            busyAtMs = nowMs;
+            busyAtMs = state == State.AWAITED ? nowMs : busyAtMs;
         }
         progressMs = nowMs;
     }
@@ -119,9 +119,9 @@ final class Presence {
         state = State.BEHIND;
     }
 
-    /** All that is queued has been sent. It counts only in a turn that has heard from the neighbour. */
-    void caughtUp(long nowMs) {
-        if (nowMs == progressMs) {
+    /** All that is queued has been sent. It counts only in a turn that has heard from the neighbour, and not while the line is too slow. */
+    void caughtUp(long nowMs, long untakenSinceMs) {
+        if (nowMs == progressMs && Math.max(untakenSinceMs, busyAtMs()) > nowMs - PATIENCE_MS / 2) {
             state = State.AWAITED;
         }
     }

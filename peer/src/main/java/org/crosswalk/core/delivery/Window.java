@@ -71,10 +71,13 @@ final class Window {
         unanswered = 0;
     }
 
-    /** When the next message to be taken was queued, if a wave waits for it; else {@code Long.MAX_VALUE}. */
+    /** When the next message to be taken was queued, or {@code Long.MAX_VALUE}. */
+    long untakenSinceMs() {
+        return untaken.isEmpty() ? Long.MAX_VALUE : untaken.getFirst().entry.queuedMs;
+    }
+
+    /** The same, if a wave waits for it; else {@code Long.MAX_VALUE}. */
     long oldestMs() {
-        return !untaken.isEmpty() && untaken.getFirst().entry.isOpen
-                ? untaken.getFirst().entry.queuedMs
-                : Long.MAX_VALUE;
+        return !untaken.isEmpty() && untaken.getFirst().entry.isOpen ? untakenSinceMs() : Long.MAX_VALUE;
     }
 }

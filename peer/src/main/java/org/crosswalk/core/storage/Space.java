@@ -48,7 +48,7 @@ public enum Space {
     PART('t'),
     EXCUSE('x'),
     HERALD('g'),
-    RIVAL('G'),
+    KEY_TAG('G'),
     HOLD('h'),
     SPILL('S'),
     COLLISION('C'),

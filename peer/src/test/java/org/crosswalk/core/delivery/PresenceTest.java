@@ -62,7 +62,7 @@ class PresenceTest {
         timeOut();
         presence.progressed(30_000);
         assertThat(presence.isBehind()).isTrue();
-        presence.caughtUp(30_000);
+        presence.caughtUp(30_000, Long.MAX_VALUE);
         assertThat(presence.isBehind()).isFalse();
     }
 

@@ -11,7 +11,14 @@ public final class Effect {
     /** A parent is stated once more, beside one of its children. */
     public static final int REPEATS = -4;
 
+    /** A parent comes with its first child further on, or goes with its last. That matters only to mappings that read it without a child. */
+    static final int GATHERS = -5;
+
+    /** The lowest that a stuck change itself can have. */
     static final int LOWEST = REPEATS;
+
+    /** A delete that may be accepted further on. It reaches what an end does, but only a delete or an end excuses it. */
+    public static final int ERASES = -6;
 
     private Effect() {}
 

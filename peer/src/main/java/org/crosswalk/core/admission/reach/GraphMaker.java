@@ -161,7 +161,9 @@ final class GraphMaker {
             boolean isGuarded,
             IntStream.Builder edges) {
         int next = EffectGraph.step(node(head, keepsSubject, keyed, effect), how);
-        if (plan.peer(head.mapping.target()) != plan.self || (effect == Effect.REPEATS && head.repeatsParent())) {
+        if (plan.peer(head.mapping.target()) != plan.self
+                || effect == Effect.GATHERS
+                || (effect == Effect.REPEATS && head.repeatsParent())) {
             edges.add(next).add(EffectGraph.ELSEWHERE);
             return;
         }

@@ -44,8 +44,14 @@ final class Passage {
 
     private void passRow(int effect, Onward onward) {
         boolean repeats = effect == Effect.REPEATS;
-        if (head.repeatsParent()) {
-            if (repeats && !Collections.disjoint(Atoms.slots(atom), Atoms.slots(head.atom))) {
+        if (effect == Effect.GATHERS) {
+            if (!head.repeatsParent() && !isJoinedByAChild()) {
+                onward.add(Effect.ANYTHING, ANYHOW);
+            }
+        } else if (head.repeatsParent()) {
+            if (!repeats) {
+                onward.add(Effect.GATHERS, BY_ROW);
+            } else if (!Collections.disjoint(Atoms.slots(atom), Atoms.slots(head.atom))) {
                 onward.add(Effect.REPEATS, ANYHOW);
             }
         } else if (!repeats || drives || atom.terms().stream().anyMatch(this::filters)) {
@@ -79,6 +85,10 @@ final class Passage {
                     .filter(column -> !head.reads(column, slot))
                     .forEach(column -> onward.add(Effect.carried(column), filters && feeds(column) ? ANYHOW : BY_ROW));
         }
+    }
+
+    private boolean isJoinedByAChild() {
+        return others().anyMatch(child -> child.terms().stream().anyMatch(term -> refers(child, term, atom)));
     }
 
     private boolean isJoined(int slot) {

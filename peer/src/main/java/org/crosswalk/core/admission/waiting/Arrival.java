@@ -113,7 +113,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (kind == Kind.REMOTE) {
             gate.staleRows().addPassed(change, write.staleRows());
         }
-        gate.constants().noteKey(change);
+        gate.keys().note(row, change);
         if (gate.constants().mayOverrule(change)) {
             mayOverrule.add(change);
         }
@@ -162,7 +162,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
     }
 
-    /** A change needs the open waves that wrote what it carries, those that start or end its statement, and its origin's last change of that. */
+    /** A change needs the open waves that wrote what it carries, those that start or end its support, and its origin's last change of that. */
     private void noteNeeds(PendingWrite write, Row row, Change change) {
         boolean isOfOtherWave = !write.wave().equals(wave);
         if (isOfOtherWave) {
@@ -221,8 +221,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         for (Event event : row.events.reversed()) {
             if (event.tau.isBefore(change.tau) && otherWaveOfStatement(write, event, change) instanceof Tau other) {
                 boolean isSameOrigin = other.origin() == write.wave().origin();
-                if (isSameOrigin
-                        || (event.kind != State.CHANGE && (change.kind == State.CHANGE || event.body.exists()))) {
+                if (isSameOrigin || (event.kind != State.CHANGE && event.body.exists())) {
                     write.needs().add(other);
                 }
                 if (event.kind == State.START && event.body.root().equals(other) && change.kind == State.CHANGE) {
@@ -244,7 +243,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             if (otherWaveOfStatement(write, event, change) instanceof Tau other
                     && !other.isRepair()
                     && (other.origin() == write.wave().origin()
-                            || (change.kind != State.CHANGE && (event.kind == State.CHANGE || change.body.exists())))) {
+                            || (change.kind != State.CHANGE && change.body.exists()))) {
                 write(other).needs().add(write.wave());
             }
         }

@@ -43,7 +43,7 @@ final class Completeness {
         if (pages.isStuck(wave.stamp) && !(wave.hasShown && wave.writes.isEmpty())) {
             wave.stuckInserts.clear();
             MissedChanges missed = new MissedChanges(
-                    plan, constants, facts, wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER);
+                    plan, constants.reach(), facts, wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER);
             for (Notice notice : missed.among(Notice.read(pages.notices(wave.stamp)))) {
                 if (notice.insert().isNone()) {
                     return Absence.of(notice);

@@ -30,6 +30,7 @@ public final class Gate implements Pages.Listener {
     private final Visibility visibility;
     private final Pages pages;
     private final Constants constants;
+    private final KnownKeys keys;
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
     private final WaveTable waves;
@@ -49,8 +50,10 @@ public final class Gate implements Pages.Listener {
         this.visibility = visibility;
         this.pages = pages;
         Guards guards = new Guards(plan);
-        LocalFacts facts = new LocalFacts(plan, batch, rows, visibility);
-        constants = new Constants(plan, batch, rows, pages.words);
+
+        constants = new Constants(plan, rows, pages.words);
+        keys = new KnownKeys(plan, batch, constants.reach());
+        LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, constants);
         waves = new WaveTable(plan, batch);
@@ -121,6 +124,10 @@ public final class Gate implements Pages.Listener {
         return constants;
     }
 
+    KnownKeys keys() {
+        return keys;
+    }
+
     StaleRows staleRows() {
         return staleRows;
     }
@@ -183,6 +190,7 @@ public final class Gate implements Pages.Listener {
 
     private void attach(PendingWrite write) {
         wake(write.wave()).writes.add(write);
+        pages.keepFollowing(write.wave().origin());
         for (Tau need : write.needs()) {
             if ((!pages.isSealed(need) || precedence.isLeftToRepair(need)) && waves.get(need) == null) {
                 wake(need);

@@ -6,12 +6,15 @@ import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.reach.Place;
+import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
@@ -27,12 +30,14 @@ final class LocalFacts {
     private final Batch batch;
     private final Rows rows;
     private final Visibility visibility;
+    private final KnownKeys keys;
 
-    LocalFacts(Plan plan, Batch batch, Rows rows, Visibility visibility) {
+    LocalFacts(Plan plan, Batch batch, Rows rows, Visibility visibility, KnownKeys keys) {
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
         this.visibility = visibility;
+        this.keys = keys;
     }
 
     /** Whether a guard towards this peer has been opened for the subject by then. With 0, the subject is not known. */
@@ -54,6 +59,17 @@ final class LocalFacts {
 
     private static Encoder expectedKey(int subject) {
         return Space.HERALD.key().fixed32(subject);
+    }
+
+    /** False if the effect can land only on a row that is here already, and none with this key's tag is here or would get news. */
+    boolean hasRowFor(int key, Notice.Effect effect, Place place) {
+        if (effect.repeated().isNone()) {
+            return place.rivalHead() == 0 || keys.mayHaveRival(place.rivalHead(), key);
+        }
+        return place.isColumn()
+                && keys.parent(place.table(), key) instanceof Key id
+                && new Tables(plan, rows.present()).row(rows.get(id).rel, rows.get(id).key) instanceof Image parent
+                && parent.winner(place.column()).age().isBefore(effect.repeated());
     }
 
     boolean isBoundBy(Tau txn, Value placeholder) {

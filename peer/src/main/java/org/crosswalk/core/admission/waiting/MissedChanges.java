@@ -19,7 +19,7 @@ import org.crosswalk.value.Value;
 /** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
 final class MissedChanges {
     private final Plan plan;
-    private final Constants constants;
+
     private final Reach reach;
     private final LocalFacts facts;
     private final Tau wave;
@@ -28,11 +28,10 @@ final class MissedChanges {
     private final Map<Place, Boolean> filledParents = new HashMap<>();
 
     /** Guards that were opened after {@code guardsUpTo} do not count. */
-    MissedChanges(
-            Plan plan, Constants constants, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
+    MissedChanges(Plan plan, Reach reach, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
         this.plan = plan;
-        this.constants = constants;
-        reach = constants.reach();
+
+        this.reach = reach;
         this.facts = facts;
         this.wave = wave;
         this.guardsUpTo = guardsUpTo;
@@ -65,12 +64,12 @@ final class MissedChanges {
         if (!reach.knows(notice.head())) {
             return true;
         }
-        int kind = effect.kind() == NoticeWriter.ERASES ? Effect.ENDS : effect.kind();
+        int kind = effect.kind() == Effect.ERASES ? Effect.ENDS : effect.kind();
         List<Place> places = reach.atMost(notice.head(), kind).toList();
         boolean isOpen = places.stream().anyMatch(Place::isGuarded) && facts.isGuardOpen(notice.subject(), guardsUpTo);
         List<Place> lacking = places.stream()
                 .filter(place -> (isOpen || !place.isGuarded())
-                        && (place.rivalHead() == 0 || constants.mayHaveRival(place.rivalHead(), notice.key()))
+                        && facts.hasRowFor(notice.key(), effect, place)
                         && !hasLanded(notice, effect.kind(), place)
                         && !isExcused(notice, effect.kind(), place))
                 .toList();
@@ -92,7 +91,7 @@ final class MissedChanges {
 
     /** What has gone into this peer's own repair has reached the places to which it was addressed. */
     private boolean hasLanded(Notice notice, int effect, Place place) {
-        if (!notice.isPutOff() || notice.to() != plan.self || effect == NoticeWriter.ERASES) {
+        if (!notice.isPutOff() || notice.to() != plan.self || effect == Effect.ERASES) {
             return false;
         } else if (place.isRepeatedParent()) {
             return true;
@@ -115,7 +114,7 @@ final class MissedChanges {
     private boolean covers(Excuse excuse, Notice notice, int effect, Place place) {
         if (excuse.via() == Notice.via(notice.from(), notice.to())
                 || excuse.table() != place.table()
-                || (effect == NoticeWriter.ERASES && excuse.kind() != State.END && excuse.kind() != State.ERASE)) {
+                || (effect == Effect.ERASES && excuse.kind() != State.END && excuse.kind() != State.ERASE)) {
             return false;
         }
         // An update keeps all that its statement carries.
@@ -127,7 +126,7 @@ final class MissedChanges {
     /** A row that has come has its parents here. To repeat them is no news, unless it fills a cell, or the row takes them away. */
     private boolean hasParents(int effect, Place place) {
         boolean repeats = effect == Effect.REPEATS
-                || (place.isRepeatedParent() && effect != Effect.ENDS && effect != NoticeWriter.ERASES);
+                || (place.isRepeatedParent() && effect != Effect.ENDS && effect != Effect.ERASES);
         return repeats
                 && (!place.isColumn()
                         || filledParents.computeIfAbsent(place, _ -> facts.areParentsFilled(wave, place)));

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Says of a change that is stuck at this peer what others need to know of it, without its values. */
 final class NoticeWriter {
-    /** The effect of a delete that may be accepted further on. It reaches what an end does, but only a delete or an end excuses it. */
-    static final int ERASES = Effect.REPEATS - 1;
 
     private final Plan plan;
     private final Rows rows;
@@ -133,7 +131,7 @@ final class NoticeWriter {
         Claim body = change.body;
         Route route = body.exists() ? body.route() : Route.EMPTY;
         if (change.kind == State.ERASE) {
-            int effect = body.cells().length == 0 ? ERASES : Effect.written(body.cells().length - 1);
+            int effect = body.cells().length == 0 ? Effect.ERASES : Effect.written(body.cells().length - 1);
             return List.of(new Notice.Effect(effect, Route.EMPTY));
         }
         boolean repeats = change.kind == Change.COUNT && plan.head(change.head).repeatsParent();
@@ -154,6 +152,8 @@ final class NoticeWriter {
                     boolean isCarried = comes || (!body.exists() && change.kind == State.START && cell.isInsert());
                     effects.add(new Notice.Effect(
                             isCarried ? Effect.carried(column) : Effect.written(column), cell.route()));
+                } else if (!cell.isInsert()) {
+                    effects.add(new Notice.Effect(Effect.written(column), cell.route(), cell.age()));
                 }
             }
         }
