@@ -22,6 +22,8 @@ final class UpgradeJudge {
         AS_RETYPED,
         /** The tables are as one of the releases has them, and the rest fails only where the old release did, or later. */
         STILL_SHORT,
+        /** The scenario could not go on while the upgrade waited for a peer that is away. */
+        HELD_UP,
         /** The tables are as neither release has them. */
         CHANGED,
         FAILED,
@@ -95,15 +97,22 @@ final class UpgradeJudge {
             playing.play();
             verdict = compare(point, requireNonNull(playing.upgraded()));
         } catch (AssertionError e) {
-            verdict = playing.reached() >= recording.passed() && playing.upgraded() instanceof Contents after
-                    ? (compare(point, after) == Verdict.CHANGED ? Verdict.CHANGED : Verdict.STILL_SHORT)
-                    : Verdict.FAILED;
+            verdict = moment == UpgradePoint.Moment.DURING_FAULTS && playing.isUnderWay()
+                    ? Verdict.HELD_UP
+                    : ofFailure(point, playing);
             detail = e.getMessage() + "\n";
         }
         if (playing.upgraded() instanceof Contents after) {
             detail += "gone " + point.contents().without(after) + "\ncome " + after.without(point.contents());
         }
         return new Result(line(point.sentence()), verdict, detail);
+    }
+
+    private Verdict ofFailure(Recording.Point point, UpgradePoint playing) {
+        if (playing.reached() < recording.passed() || !(playing.upgraded() instanceof Contents after)) {
+            return Verdict.FAILED;
+        }
+        return compare(point, after) == Verdict.CHANGED ? Verdict.CHANGED : Verdict.STILL_SHORT;
     }
 
     private Verdict compare(Recording.Point point, Contents after) {

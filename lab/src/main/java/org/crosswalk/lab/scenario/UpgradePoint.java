@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.crosswalk.core.picture.Picture;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -30,7 +31,7 @@ final class UpgradePoint {
         AT_REST,
         /** All are connected, but the next transactions do not wait for them. */
         AT_ONCE,
-        /** Some peer is away. */
+        /** Some peer is away. Only what the scenario says once the upgrade is over counts. */
         DURING_FAULTS;
 
         boolean takes(Recording.Point point, Sentence next) {
@@ -48,10 +49,12 @@ final class UpgradePoint {
     private final Story story;
     private final Map<String, List<byte[]>> oldBackups;
     private @Nullable Contents upgraded;
+    private final Moment moment;
     private int reached;
     private boolean isHurried;
 
     UpgradePoint(Scenario scenario, Network network, Recording.Point point, Moment moment) {
+        this.moment = moment;
         isHurried = moment == Moment.AT_ONCE;
         this.scenario = scenario;
         this.point = point;
@@ -80,6 +83,14 @@ final class UpgradePoint {
         return sentence.head().matches("\\w+ commits\\b.*");
     }
 
+    /** It gives no placeholder a name either. */
+    private static boolean onlyExpects(Sentence sentence) {
+        return !commits(sentence)
+                && !isFault(sentence)
+                && !sentence.head().matches("the clock .*|a moment passes")
+                && !sentence.body().matches("(?s).*\\?\\w.*");
+    }
+
     private static boolean isFault(Sentence sentence) {
         return sentence.head().startsWith("the line ")
                 || Arrays.stream(Backend.Event.values())
@@ -102,6 +113,11 @@ final class UpgradePoint {
         return reached;
     }
 
+    /** Whether some peer still shows its old rows, and none of the others' edits. */
+    boolean isUnderWay() {
+        return backend.cluster().hosts().stream().anyMatch(host -> Picture.isIn(host.disk()));
+    }
+
     /** Fails as the scenario does. Steps begin anew at an upgrade, so what is said of them is left out. */
     void play() throws IOException {
         List<Sentence> plot = scenario.plot();
@@ -119,6 +135,10 @@ final class UpgradePoint {
             if (isHurried && !isEdit(sentence)) {
                 isHurried = false;
                 backend.cluster().runUntilQuiet();
+            }
+            if (moment == Moment.DURING_FAULTS && onlyExpects(sentence) && isUnderWay()) {
+                backend.cluster().runUntilQuiet();
+                return !isUnderWay() && !isOfSteps.test(sentence);
             }
             return !restoresOldBackups(sentence) && !isOfSteps.test(sentence);
         });

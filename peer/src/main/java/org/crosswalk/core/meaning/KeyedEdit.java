@@ -2,10 +2,13 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosswalk.network.Table;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
 
@@ -20,6 +23,9 @@ import org.crosswalk.value.Value;
 public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, Claim body) {
     /** What it passes on counts as entered here. All other sources are odd. */
     public static final int SOURCE = 2;
+
+    /** From here on an old name keeps its meaning, whatever becomes of its row's UNIQUE values. */
+    private static final Tau UPGRADE = Tau.stamp(Tau.FIRST_NEW_CLOCK, 0);
 
     public Claim asClaim(Tau stamp) {
         Cell support = Cell.bare(new Value.Int(kind), asOf, Route.EMPTY)
@@ -65,12 +71,12 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** Without a row it stays under its key, where a correction is listed as an orphan. */
     private void passOn(Speaker speaker) {
         Tables then = speaker.tables.before(asOf);
-        List<Value> spelled = spelled(then);
+        List<Value> spelled = spelled(speaker.tables);
         List<Image.Piece> parts = body.birth().isNone() ? meant(then, spelled) : List.of();
         Cell[] cells = body.cells().clone();
         for (int c = 0; c < cells.length; c++) {
             if (cells[c] instanceof Cell cell) {
-                cells[c] = cell.with(respelled(speaker.tables.before(cell.age()), c, cell.value()), cell.kind())
+                cells[c] = cell.with(respelled(speaker.tables, cell.age(), c, cell.value()), cell.kind())
                         .seeing(saw(parts, c));
             }
         }
@@ -91,9 +97,9 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
     }
 
-    private List<Value> spelled(Tables then) {
+    private List<Value> spelled(Tables tables) {
         return IntStream.range(0, key.size())
-                .mapToObj(i -> respelled(then, rel.key[i], key.get(i)))
+                .mapToObj(i -> respelled(tables, asOf, rel.key[i], key.get(i)))
                 .toList();
     }
 
@@ -104,7 +110,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         Image former = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
                 ? then.row(
                         rel,
-                        of(speaker.plan, leaving.statements.getFirst().claim()).spelled(then))
+                        of(speaker.plan, leaving.statements.getFirst().claim()).spelled(speaker.tables))
                 : null;
         if (former == null || !(former.own() instanceof Image.Piece own)) {
             return body.withCells(cells);
@@ -168,7 +174,8 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     }
 
     /** A reference to a row that has its id only by a binding goes by the placeholder. */
-    private Value respelled(Tables then, int column, Value value) {
+    private Value respelled(Tables tables, Tau when, int column, Value value) {
+        Tables then = tables.before(when);
         if (value.isReal()
                 && then.plan.parentWithId(rel, column) instanceof Rel table
                 && then.row(table, List.of(value)) instanceof Image parent
@@ -176,7 +183,17 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                         .noneMatch(witness -> witness.part().key().getFirst().isReal())) {
             return then.binding.local(parent.parts().getFirst().key().getFirst());
         }
-        return named(then, value);
+        return named(tables.before(Tau.min(when, UPGRADE)), value);
+    }
+
+    /** An old name that leads to a row by its real UNIQUE values, if it has any. */
+    public static Optional<Value> nameOf(Plan plan, Table table, List<Value> row) {
+        return table.uniques().stream()
+                .filter(unique ->
+                        table.key().size() == 1 && unique.stream().map(row::get).allMatch(Value::isReal))
+                .findFirst()
+                .map(unique -> plan.oldNames.ofCode(
+                        plan.peers.get(plan.self), table, unique, Lists.transform(unique, row::get)));
     }
 
     /** An old name stands for the row that had certain UNIQUE values. Any other value is itself. */

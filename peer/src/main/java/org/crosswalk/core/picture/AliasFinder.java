@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.crosswalk.core.aliases.Aliases;
 import org.crosswalk.core.engine.ThirdEngine;
@@ -15,6 +16,7 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
+import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +25,18 @@ final class AliasFinder {
     private static final int ROWS_OF_A_PAGE = 1_000;
 
     private final Aliases aliases;
+    private final Spellings spellings;
     private final PictureRows picture;
     private final ThirdEngine core;
     /** A row is known by its parents' aliases, so those come first. */
     private final Deque<Table> tables = new ArrayDeque<>();
 
     private @Nullable List<Value> lastKey;
+    private @Nullable Value lastName;
 
-    AliasFinder(Peer peer, Aliases aliases, PictureRows picture, ThirdEngine core) {
-        this.aliases = aliases;
+    AliasFinder(Peer peer, Batch batch, PictureRows picture, ThirdEngine core) {
+        aliases = new Aliases(batch);
+        spellings = new Spellings(batch);
         this.picture = picture;
         this.core = core;
         Traverser.<Table>forGraph(table -> Lists.transform(
@@ -55,7 +60,19 @@ final class AliasFinder {
                 tables.remove();
             }
         }
-        return tables.isEmpty();
+        return tables.isEmpty() && !takeSomeSpellings();
+    }
+
+    /** For the rows that have left or changed since the picture was taken. Returns whether there were any more. */
+    private boolean takeSomeSpellings() {
+        SequencedMap<Value.Placeholder, Value.Placeholder> page = spellings.page(lastName, ROWS_OF_A_PAGE);
+        page.forEach((alias, meant) -> {
+            lastName = alias;
+            if (picture.mentioning(meant).isEmpty()) {
+                aliases.add(meant, alias);
+            }
+        });
+        return !page.isEmpty();
     }
 
     /** UNIQUE values say who a row is before its id does, which in the picture may be another row's. */

@@ -47,7 +47,7 @@ public final class ChangedRows {
         this.picture = picture;
         this.core = core;
         aliases = new Aliases(batch);
-        finder = new AliasFinder(peer, aliases, picture, core);
+        finder = new AliasFinder(peer, batch, picture, core);
         tables = new ArrayDeque<>(peer.tables().values());
         batch.delete(PictureSpace.ANY_CHANGED.key());
         Chunks.clear(batch, PictureSpace.CHANGED.key());

@@ -21,6 +21,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
 
 /** A stored picture, as the conversion makes it and as the repair reads it. */
 public final class Picture {
@@ -81,6 +82,16 @@ public final class Picture {
     public void addRow(Table table, PictureRow row) {
         new PictureRows(batch, state)
                 .add(table, new PictureRow(requireNonNull(table.widen(row.values())), row.isOwn(), row.clock()));
+    }
+
+    /** Notes the keys under which the supports of a row that shows were given. */
+    public void addSpellings(Table table, List<Value> row, List<List<Value>> spellings) {
+        new Spellings(batch).note(plan, table, requireNonNull(table.widen(row)), spellings);
+    }
+
+    /** Whether a row shows with this id only because it stands for this placeholder. */
+    public boolean isFilledIn(Value placeholder, Value id) {
+        return id.isReal() && new Spellings(batch).placeholdersOf(id).contains(placeholder);
     }
 
     public void addHold(Tau stamp, Hold hold) {

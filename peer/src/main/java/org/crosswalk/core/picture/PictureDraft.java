@@ -48,18 +48,22 @@ final class PictureDraft {
         typed.addAll(columns);
     }
 
+    /** A row that is given another key is too. */
+    boolean isInserted() {
+        return base == null || (!Collections.disjoint(typed, table.key()) && !key().equals(base.at(table.key())));
+    }
+
     /** The net result. What has only followed a placeholder is left to the core. */
     List<RowEdit> edits() {
         List<RowEdit> edits = new ArrayList<>(2);
-        boolean isMoved =
-                base != null && !Collections.disjoint(typed, table.key()) && !key().equals(base.at(table.key()));
+        boolean isMoved = base != null && isInserted();
         if (base != null && (isDeleted || isMoved)) {
             edits.add(ofBase(!isDeleted && base.isOwn() ? RowEdit.Kind.LEAVE : RowEdit.Kind.DELETE, base, Map.of()));
         }
         if (isDeleted) {
             return edits;
         }
-        Map<Integer, Value> cells = cells(column -> isMoved || typed.contains(column));
+        Map<Integer, Value> cells = cells(column -> typed.contains(column) || (isMoved && !showsDefault(column)));
         if (base == null || isMoved) {
             edits.add(new RowEdit(
                     base != null && base.isOwn() ? RowEdit.Kind.ARRIVE : RowEdit.Kind.INSERT,
@@ -72,6 +76,12 @@ final class PictureDraft {
             edits.add(ofBase(base.isOwn() ? RowEdit.Kind.UPDATE : RowEdit.Kind.CORRECTION, base, cells));
         }
         return edits;
+    }
+
+    /** The picture does not know whether such a value was typed. As a default it replaces nobody's entry. */
+    private boolean showsDefault(int column) {
+        Value value = row.values().get(column);
+        return value.isReal() && value.equals(table.columns().get(column).defaultValue());
     }
 
     private RowEdit ofBase(RowEdit.Kind kind, PictureRow seen, Map<Integer, Value> cells) {

@@ -47,6 +47,7 @@ final class PictureSheet implements VisibleRows {
     private final Peer peer;
     private final Batch batch;
     private final PictureRows rows;
+    private final Spellings spellings;
     private final List<PictureDraft> drafts = new ArrayList<>();
     /** Those that show, by the keys that they have now. */
     private final Map<Place, PictureDraft> shown = new HashMap<>();
@@ -61,6 +62,7 @@ final class PictureSheet implements VisibleRows {
         this.peer = peer;
         this.batch = batch;
         this.rows = rows;
+        spellings = new Spellings(batch);
     }
 
     @Override
@@ -95,14 +97,16 @@ final class PictureSheet implements VisibleRows {
         return changes;
     }
 
-    /** What is to be logged. The rows are then dated with this clock, for the edits that follow. */
+    /** What is to be logged. New rows are then dated with this clock. An update shows its author nothing more of others. */
     List<RowEdit> takeEdits(long clock) {
         List<RowEdit> edits = new ArrayList<>(fills);
         drafts.forEach(draft -> edits.addAll(draft.edits()));
-        List.copyOf(shown.values())
+        shown.values().stream()
+                .filter(PictureDraft::isInserted)
+                .toList()
                 .forEach(draft -> replace(
                         draft, new PictureRow(draft.row().values(), draft.row().isOwn(), clock)));
-        return edits;
+        return edits.stream().map(spellings::respell).toList();
     }
 
     private void requireExpected(List<Edit> request) {
@@ -170,6 +174,15 @@ final class PictureSheet implements VisibleRows {
                 typed.remove(column);
                 bound.put(old, value);
                 fills.add(new RowEdit(RowEdit.Kind.FILL, table.name(), List.of(old), Map.of(0, value), 0));
+                spellings.noteFill(table, column, value, old);
+            } else if (value.isReal()
+                    && isKey
+                    && !value.equals(old)
+                    && !draft.row().isOwn()
+                    && !Rule.isReference(table, column)
+                    && spellings.unfilled(table, column, old) instanceof Value.Placeholder name) {
+                typed.remove(column);
+                refill(draft, column, name, value);
             } else if (value.isReal() && !isKey && Unknown.SHARED.is(old)) {
                 bound.put(old, value);
             }
@@ -178,6 +191,37 @@ final class PictureSheet implements VisibleRows {
         change(draft, draft.row().with(typed));
         bound.forEach(this::bind);
         giveIdToNamesakes(draft);
+    }
+
+    /** Corrects an id that was filled in. */
+    private void refill(PictureDraft draft, int column, Value placeholder, Value id) {
+        fills.add(new RowEdit(
+                RowEdit.Kind.FILL,
+                draft.table.name(),
+                List.of(placeholder),
+                Map.of(0, id),
+                draft.row().clock()));
+        spellings.noteFill(draft.table, column, id, placeholder);
+        batch.put(PictureSpace.REPLACED.key().value(placeholder), new Encoder().value(id));
+        follow(draft, Map.of(column, id));
+    }
+
+    /** Children know such a row by its placeholder, and so follow it whatever their foreign keys say. */
+    private void follow(PictureDraft parent, Map<Integer, Value> cells) {
+        PictureRow old = parent.row();
+        replace(parent, old.with(cells));
+        PictureRules.forEachReference(peer, parent.table, (table, reference) -> {
+            List<Value> was = old.at(reference.parentColumns());
+            List<Value> now = parent.row().at(reference.parentColumns());
+            if (!was.equals(now)) {
+                rows.having(table, reference.columns(), was, Integer.MAX_VALUE)
+                        .forEach(key -> follow(
+                                existing(table, key),
+                                Maps.toMap(
+                                        reference.columns(),
+                                        column -> now.get(reference.columns().indexOf(column)))));
+            }
+        });
     }
 
     /** A row whose id is a placeholder becomes one with the row that has its UNIQUE values and a real id. */

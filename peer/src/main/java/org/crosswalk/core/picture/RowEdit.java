@@ -103,7 +103,9 @@ public record RowEdit(
             case DELETE, LEAVE -> State.ERASE;
             case UPDATE, CORRECTION, FILL -> State.EDIT;
         };
-        KeyedEdit keyed = new KeyedEdit(rel, key, stamp, kind == Kind.FILL ? stamp : seen, event, body);
+        // The fill of a code is for whichever row has that.
+        Tau row = kind != Kind.FILL ? seen : Unknown.NAMED.is(key.getFirst()) ? Tau.NONE : stamp;
+        KeyedEdit keyed = new KeyedEdit(rel, key, stamp, row, event, body);
         // A stand-in may have the clock of an own transaction, or of another laptop's.
         long number = stamp.origin() == plan.self ? place : (stamp.origin() + 1L) << Integer.SIZE | place;
         List<Value> item = List.of(new Value.Int(stamp.clock()), new Value.Int(number));

@@ -113,8 +113,12 @@ public final class Conversion {
             old.forEachRow((id, key, row) -> written(() -> {
                 Table table = table(id);
                 row.pictured(self).ifPresent(shown -> picture.addRow(table, shown));
+                if (row.shown() instanceof List<Value> shown) {
+                    picture.addSpellings(table, shown, row.spellings());
+                }
                 standIns.add(table, key, row);
             }));
+            old.forEachBinding((placeholder, fill) -> written(() -> standIns.addFill(placeholder, fill)));
             old.forEachHold(hold -> written(() -> addHold(hold, picture)));
         }
         picture.finish(old.onOneDisk());

@@ -1,6 +1,7 @@
 package org.crosswalk.core.upgrade;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.lineage.Version;
@@ -33,6 +34,7 @@ final class OldStore {
     private static final char HOLD = 'h';
     private static final char DEPOSIT = 'n';
     private static final int ROW_OF_A_TABLE = 0;
+    private static final int ROW_OF_A_PLACEHOLDER = 2;
 
     /** How far a later release had got with converting format 4. */
     private static final String STAGE = "kept upgrade";
@@ -75,6 +77,19 @@ final class OldStore {
                     in.values(),
                     isFormatFour ? RowOfFormatFour.read(record) : RowOfFormatSix.read(record));
         });
+    }
+
+    /** What each placeholder stands for, which the first cell of its record says. Those of format 4 are not read. */
+    void forEachBinding(BiConsumer<Value, StoredRow.Fact> visitor) {
+        if (!isFormatFour) {
+            batch.forEach(space(ROW).octet(ROW_OF_A_PLACEHOLDER), (key, record) -> {
+                Value placeholder = new Decoder(key, 2 + Integer.BYTES).values().getFirst();
+                RowOfFormatSix.read(record).facts().stream()
+                        .filter(fact -> fact.column() == 0 && fact.isLiving())
+                        .distinct()
+                        .forEach(fact -> visitor.accept(placeholder, fact));
+            });
+        }
     }
 
     void forEachHold(Consumer<OldHold> visitor) {

@@ -47,7 +47,7 @@ final class RowOfFormatSix {
     /** Beside the state of an end: one more stamp follows. */
     private static final int LAST_BIRTH = 128;
 
-    private record Derivation(Fact fact, long[] tokens) {}
+    private record Derivation(Fact fact, long[] tokens, List<Value> spelling) {}
 
     /** Of a token's ends only the highest version counts, but version 0 is final. */
     private record End(long version, boolean isNever) {}
@@ -68,18 +68,17 @@ final class RowOfFormatSix {
     private boolean isLocal = true;
     private boolean isOfParent;
 
-    private RowOfFormatSix(Decoder in) {
-        this.in = in;
+    private RowOfFormatSix(byte[] record) {
+        in = new Decoder(record);
         tokens = new TokensOfFormatSix(in);
     }
 
     static StoredRow read(byte[] record) {
-        Decoder in = new Decoder(record);
-        List<Value> shown = (in.octet() & 1) != 0 ? in.values() : null;
-        return new StoredRow(shown, new RowOfFormatSix(in).facts());
+        return new RowOfFormatSix(record).row();
     }
 
-    private List<Fact> facts() {
+    private StoredRow row() {
+        List<Value> shown = (in.octet() & 1) != 0 ? in.values() : null;
         List<Derivation> derivations = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             Derivation next = derivation();
@@ -88,9 +87,15 @@ final class RowOfFormatSix {
             }
         }
         Set<Long> ended = ended();
-        return derivations.stream()
-                .map(each -> Arrays.stream(each.tokens).anyMatch(ended::contains) ? each.fact.ended() : each.fact)
-                .toList();
+        List<Fact> facts = new ArrayList<>();
+        List<List<Value>> spellings = new ArrayList<>();
+        for (Derivation each : derivations) {
+            facts.add(Arrays.stream(each.tokens).anyMatch(ended::contains) ? each.fact.ended() : each.fact);
+            if (facts.getLast().isInsert()) {
+                spellings.add(each.spelling);
+            }
+        }
+        return new StoredRow(shown, facts, spellings.contains(List.<Value>of()) ? List.of() : spellings);
     }
 
     private Derivation derivation() {
@@ -114,16 +119,17 @@ final class RowOfFormatSix {
         if ((has & ROUTE) != 0) {
             isLocal = in.list(in::fixed32).isEmpty();
         }
-        isOfParent = (has & PARENT) != 0 ? skipRowId() : isOfParent;
+        isOfParent = (has & PARENT) != 0 ? !keyOfRow().isEmpty() : isOfParent;
         skipIf(has & STATE, () -> List.of(in.integer(), in.fixed32(), in.integer()));
-        skipIf(has & PLACED, this::skipRowId);
+        List<Value> spelling = (has & PLACED) != 0 ? keyOfRow() : List.of();
         value = (has & PLACED) != 0 ? in.value() : value;
         skipIf(has & INTRODUCES, in::integer);
         skipIf(has & INSERTED, this::stamp);
         skipIf(has & LIVES, () -> in.list(this::stamp));
         return new Derivation(
                 new Fact(column, value, kind(), source, Math.max(source.clock(), born), isLocal, true),
-                Longs.concat(shared, own, new long[] {token}));
+                Longs.concat(shared, own, new long[] {token}),
+                spelling);
     }
 
     private void readWitness(int has) {
@@ -186,11 +192,14 @@ final class RowOfFormatSix {
         return in.list(() -> List.of(in.list(in::integer), OldStamp.read(in)));
     }
 
-    /** Returns whether there was one. */
-    private boolean skipRowId() {
-        int isThere = in.octet();
-        skipIf(isThere, () -> List.of(in.octet(), in.fixed32(), in.values()));
-        return isThere != 0;
+    /** Empty if there is none. */
+    private List<Value> keyOfRow() {
+        if (in.octet() == 0) {
+            return List.of();
+        }
+        in.octet();
+        in.fixed32();
+        return in.values();
     }
 
     private void skipNeeds() {

@@ -42,6 +42,17 @@ final class StandIns {
                 .forEach(edit -> picture.addStandIn(requireNonNull(laptops.get(stamp.origin())), stamp.clock(), edit)));
     }
 
+    void addFill(Value placeholder, Fact fill) {
+        if (laptops.get(fill.source().origin()) instanceof String laptop
+                && picture.isFilledIn(placeholder, fill.value())) {
+            long clock = fill.source().clock();
+            picture.addStandIn(
+                    laptop,
+                    clock,
+                    new RowEdit(RowEdit.Kind.FILL, "", List.of(placeholder), Map.of(0, fill.value()), clock - 2));
+        }
+    }
+
     /** What has lost is left out, so the rest may replace all that came before it. */
     private static List<RowEdit> edits(Table table, List<Value> key, StoredRow row, OldStamp stamp, List<Fact> facts) {
         List<Value> shown = row.shown();
@@ -64,7 +75,10 @@ final class StandIns {
             edits.add(new RowEdit(
                     isOwnRow ? RowEdit.Kind.UPDATE : RowEdit.Kind.CORRECTION, table.name(), key, cells, seenClock));
         }
-        if (shown == null
+        if ((shown == null
+                        || row.facts().stream()
+                                .noneMatch(
+                                        fact -> fact.isInsert() && fact.source().clock() <= stamp.clock()))
                 && facts.stream()
                         .anyMatch(fact ->
                                 fact.isLiving() && fact.kind() == Kind.ERASURE && fact.column() == OldEntry.EXISTS)) {

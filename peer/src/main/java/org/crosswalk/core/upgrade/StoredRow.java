@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * What an old store has of one row, as far as an upgrade needs it.
  *
  * @param shown null if readers did not see it
+ * @param spellings the keys that its supports were given under, if all have been led here from others
  */
-record StoredRow(@Nullable List<Value> shown, List<Fact> facts) {
+record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>> spellings) {
+    StoredRow(@Nullable List<Value> shown, List<Fact> facts) {
+        this(shown, facts, List.of());
+    }
+
     enum Kind {
         /** It was entered in a row of its author's. */
         VALUE,
