@@ -4,22 +4,46 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.lab.scenario.UpgradeJudge.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Upgrades disks that {@code crosswalk-lab upgrade --release} has recorded from 0487a0a. */
 class UpgradePointTest {
+    private static final Path FOLDER = Path.of("src/test/resources/upgrades");
+
+    /** At these lines a laptop holds what the old release showed, as it does without any upgrade. */
+    private static final Map<String, List<Integer>> AS_RETYPED =
+            Map.of("keys-05-a-bad-sheet-holds-no-later-exam-of-its-course", List.of(21, 23, 25, 26));
+
     static List<Path> recordings() throws IOException {
-        return Recording.filesIn(Path.of("src/test/resources/upgrades"));
+        return Recording.filesIn(FOLDER);
     }
 
     @ParameterizedTest
     @MethodSource("recordings")
     void anUpgradeAtAnyLineChangesNothing(Path file) throws IOException {
-        assertThat(new UpgradeJudge(Recording.read(file)).judge(UpgradePoint.Moment.AT_REST))
+        Recording recording = Recording.read(file);
+        List<UpgradeJudge.Result> results = new ArrayList<>();
+        for (UpgradePoint.Moment moment : UpgradePoint.Moment.values()) {
+            results.addAll(new UpgradeJudge(recording).judge(moment));
+        }
+        List<Integer> mayDiffer = AS_RETYPED.getOrDefault(recording.name(), List.of());
+        assertThat(results)
                 .isNotEmpty()
-                .allMatch(result -> result.verdict() == Verdict.SAME);
+                .filteredOn(result -> result.verdict() != Verdict.SAME)
+                .allMatch(result -> result.verdict() == Verdict.AS_RETYPED && mayDiffer.contains(result.line()));
+    }
+
+    @Test
+    @ExpectedToFail("only the placeholders that showed at the upgrade get aliases")
+    void aPlaceholderThatWasFilledInAtTheUpgradeReturnsUnderItsOldName() throws IOException {
+        anUpgradeAtAnyLineChangesNothing(
+                Recording.fileOf(FOLDER.resolve("open"), "3-a-mistyped-fill-is-corrected-or-undone"));
     }
 }
