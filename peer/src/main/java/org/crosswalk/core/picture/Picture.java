@@ -81,7 +81,10 @@ public final class Picture {
 
     public void addRow(Table table, PictureRow row) {
         new PictureRows(batch, state)
-                .add(table, new PictureRow(requireNonNull(table.widen(row.values())), row.isOwn(), row.clock()));
+                .add(
+                        table,
+                        new PictureRow(
+                                requireNonNull(table.widen(row.values())), row.isOwn(), row.clock(), row.entered()));
     }
 
     /** Notes the keys under which the supports of a row that shows were given. */

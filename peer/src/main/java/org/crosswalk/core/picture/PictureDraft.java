@@ -78,10 +78,11 @@ final class PictureDraft {
         return edits;
     }
 
-    /** The picture does not know whether such a value was typed. As a default it replaces nobody's entry. */
     private boolean showsDefault(int column) {
         Value value = row.values().get(column);
-        return value.isReal() && value.equals(table.columns().get(column).defaultValue());
+        return !row.entered().contains(column)
+                && value.isReal()
+                && value.equals(table.columns().get(column).defaultValue());
     }
 
     private RowEdit ofBase(RowEdit.Kind kind, PictureRow seen, Map<Integer, Value> cells) {

@@ -2,9 +2,12 @@ package org.crosswalk.core.picture;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.network.Table;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
@@ -15,15 +18,18 @@ import org.crosswalk.value.Value;
  *
  * @param isOwn whether it was inserted at this peer
  * @param clock no transaction that has had a part in it is later
+ * @param entered the columns whose values somebody has entered, unlike a default
  */
-public record PictureRow(List<Value> values, boolean isOwn, long clock) {
+public record PictureRow(List<Value> values, boolean isOwn, long clock, Set<Integer> entered) {
     static PictureRow read(Table table, byte[] record) {
         Decoder in = new Decoder(record);
-        return new PictureRow(requireNonNull(table.widen(in.values())), in.flag(), in.number());
+        return new PictureRow(
+                requireNonNull(table.widen(in.values())), in.flag(), in.number(), Set.copyOf(in.list(in::integer)));
     }
 
     Encoder encode() {
-        return new Encoder().values(values).flag(isOwn).number(clock);
+        Encoder out = new Encoder().values(values).flag(isOwn).number(clock);
+        return out.list(new TreeSet<>(entered), column -> out.number(column));
     }
 
     List<Value> at(List<Integer> columns) {
@@ -33,6 +39,6 @@ public record PictureRow(List<Value> values, boolean isOwn, long clock) {
     PictureRow with(Map<Integer, Value> cells) {
         List<Value> changed = new ArrayList<>(values);
         cells.forEach(changed::set);
-        return new PictureRow(List.copyOf(changed), isOwn, clock);
+        return new PictureRow(List.copyOf(changed), isOwn, clock, Set.copyOf(Sets.union(entered, cells.keySet())));
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -105,7 +106,12 @@ final class PictureSheet implements VisibleRows {
                 .filter(PictureDraft::isInserted)
                 .toList()
                 .forEach(draft -> replace(
-                        draft, new PictureRow(draft.row().values(), draft.row().isOwn(), clock)));
+                        draft,
+                        new PictureRow(
+                                draft.row().values(),
+                                draft.row().isOwn(),
+                                clock,
+                                draft.row().entered())));
         return edits.stream().map(spellings::respell).toList();
     }
 
@@ -145,7 +151,7 @@ final class PictureSheet implements VisibleRows {
 
     private static PictureRow newRow(Table table, Map<Integer, Value> cells) {
         return new PictureRow(
-                        table.columns().stream().map(Table.Column::defaultValue).toList(), true, 0)
+                        table.columns().stream().map(Table.Column::defaultValue).toList(), true, 0, Set.of())
                 .with(cells);
     }
 
@@ -246,7 +252,8 @@ final class PictureSheet implements VisibleRows {
             PictureRow row = new PictureRow(
                     resolve(draft.row().values()),
                     draft.row().isOwn(),
-                    draft.row().clock());
+                    draft.row().clock(),
+                    draft.row().entered());
             if (find(draft.table, row.at(draft.table.key())) instanceof PictureDraft other && !other.equals(draft)) {
                 hide(draft);
                 replace(other, merged(other.row(), row));
@@ -263,7 +270,11 @@ final class PictureSheet implements VisibleRows {
                         ? first.values().get(c)
                         : second.values().get(c))
                 .toList();
-        return new PictureRow(values, first.isOwn() || second.isOwn(), Math.max(first.clock(), second.clock()));
+        return new PictureRow(
+                values,
+                first.isOwn() || second.isOwn(),
+                Math.max(first.clock(), second.clock()),
+                Sets.union(first.entered(), second.entered()));
     }
 
     /** Gives a row these values, or with null deletes it, and does what its children's foreign keys say. */

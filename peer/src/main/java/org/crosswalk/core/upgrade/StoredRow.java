@@ -2,6 +2,7 @@ package org.crosswalk.core.upgrade;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.crosswalk.core.picture.PictureRow;
 import org.crosswalk.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
                         values,
                         facts.stream()
                                 .anyMatch(fact -> fact.isInsert() && fact.isLocal && fact.source.origin() == self),
-                        facts.stream().mapToLong(Fact::clock).max().orElse(0)));
+                        facts.stream().mapToLong(Fact::clock).max().orElse(0),
+                        facts.stream()
+                                .filter(fact ->
+                                        fact.isLiving && fact.kind != Kind.OTHER && fact.column != OldEntry.EXISTS)
+                                .map(Fact::column)
+                                .collect(Collectors.toSet())));
     }
 }
