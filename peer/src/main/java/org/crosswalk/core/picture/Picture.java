@@ -22,6 +22,7 @@ import org.crosswalk.store.Encoder;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A stored picture, as the conversion makes it and as the repair reads it. */
 public final class Picture {
@@ -87,9 +88,13 @@ public final class Picture {
                                 requireNonNull(table.widen(row.values())), row.isOwn(), row.clock(), row.entered()));
     }
 
-    /** Notes the keys under which the supports of a row that shows were given. */
-    public void addSpellings(Table table, List<Value> row, List<List<Value>> spellings) {
-        new Spellings(batch).note(plan, table, requireNonNull(table.widen(row)), spellings);
+    /** Notes the keys under which the supports of a row were given. The row is null if it does not show. */
+    public void addSpellings(Table table, List<Value> key, @Nullable List<Value> row, List<List<Value>> spellings) {
+        if (table.widen(row) instanceof List<Value> shown) {
+            new Spellings(batch).note(plan, table, shown, spellings);
+        } else {
+            new Spellings(batch).noteHidden(table, key, spellings);
+        }
     }
 
     /** Whether a row shows with this id only because it stands for this placeholder. */

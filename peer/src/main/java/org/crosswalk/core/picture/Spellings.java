@@ -41,7 +41,21 @@ record Spellings(Batch batch) {
         }
     }
 
-    /** Some placeholders that show after this one in the store's order, each with what it came as. */
+    /** A name that has been filled in, or whose row is away, may show again. */
+    void noteHidden(Table table, List<Value> key, List<List<Value>> keys) {
+        if (key.size() == 1
+                && Unknown.NAMED.is(key.getFirst())
+                && !Rule.isReference(table, table.key().getFirst())
+                && batch.get(key(key.getFirst())) == null) {
+            column(keys, 0).stream()
+                    .filter(Unknown.NAMED::is)
+                    .min(Values::compare)
+                    .ifPresent(name -> batch.put(
+                            key(key.getFirst()), new Encoder().value(name).flag(true)));
+        }
+    }
+
+    /** Some placeholders that come after this one, the lowest first, each with what it came as. */
     SequencedMap<Value.Placeholder, Value.Placeholder> page(@Nullable Value after, int limit) {
         SequencedMap<Value.Placeholder, Value.Placeholder> page = new LinkedHashMap<>();
         Encoder prefix = PictureSpace.SPELLING.key().octet(Encoder.PLACEHOLDER);

@@ -113,9 +113,7 @@ public final class Conversion {
             old.forEachRow((id, key, row) -> written(() -> {
                 Table table = table(id);
                 row.pictured(self).ifPresent(shown -> picture.addRow(table, shown));
-                if (row.shown() instanceof List<Value> shown) {
-                    picture.addSpellings(table, shown, row.spellings());
-                }
+                picture.addSpellings(table, key, row.shown(), row.spellings());
                 standIns.add(table, key, row);
             }));
             old.forEachBinding((placeholder, fill) -> written(() -> standIns.addFill(placeholder, fill)));

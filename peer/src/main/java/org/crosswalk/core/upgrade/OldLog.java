@@ -59,6 +59,9 @@ record OldLog(Plan plan, Batch batch) {
                 .filter(version -> plan.peer(version.mapping().source()) == plan.self);
     }
 
+    /** A page takes some twenty times its size until it is written. */
+    private static final int PAGE_BYTES_PER_WRITE = 256 << 10;
+
     /** Logs those that the log lacks. A page is understood only after all before it, so all are read. It commits the batch. */
     void translateMissing() {
         boolean[] isAnyMissing = {false};
@@ -71,6 +74,7 @@ record OldLog(Plan plan, Batch batch) {
         }
         Chunks.clear(batch, Space.OLD_EVENT.key());
         Translator translator = new Translator(plan, batch);
+        long[] unwrittenBytes = {0};
         Chunks.forEach(batch, Space.OLD_PAGE.key(), (_, record) -> {
             OldDeposits.Page stored = OldDeposits.Page.read(record);
             if (stored.clock() == CLOCK_OF_DEFAULTS) {
@@ -82,6 +86,11 @@ record OldLog(Plan plan, Batch batch) {
                         stored.isOfFormatFour() ? FormatFour.read(stored.bytes()) : FormatSix.read(stored.bytes());
                 Translator.Translated translated = translator.next(page);
                 LogWriter.putIfAbsent(batch, translated.stamp(), translated.changes(), page.memo());
+            }
+            unwrittenBytes[0] += record.length;
+            if (unwrittenBytes[0] >= PAGE_BYTES_PER_WRITE) {
+                batch.commit();
+                unwrittenBytes[0] = 0;
             }
         });
         Chunks.clear(batch, Space.OLD_EVENT.key());

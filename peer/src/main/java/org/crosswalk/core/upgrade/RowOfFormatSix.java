@@ -91,7 +91,7 @@ final class RowOfFormatSix {
         List<List<Value>> spellings = new ArrayList<>();
         for (Derivation each : derivations) {
             facts.add(Arrays.stream(each.tokens).anyMatch(ended::contains) ? each.fact.ended() : each.fact);
-            if (facts.getLast().isInsert()) {
+            if ((shown == null ? each.fact : facts.getLast()).isInsert()) {
                 spellings.add(each.spelling);
             }
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What an old store has of one row, as far as an upgrade needs it.
  *
  * @param shown null if readers did not see it
- * @param spellings the keys that its supports were given under, if all have been led here from others
+ * @param spellings the keys that its supports were given under, if all have been led here from others. If it does not show, those that have ended count too
  */
 record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>> spellings) {
     StoredRow(@Nullable List<Value> shown, List<Fact> facts) {
