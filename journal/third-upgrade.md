@@ -47,8 +47,13 @@ I expected to need each stand-in's true birth, which the old row has only as a h
 | A picture began at step 0, which the copy for SQL takes for empty tables. Virtual time did not see it | the tests with real processes | it begins at step 1 |
 | A campus that ranks its laptop higher lost its correction of a stand-in when the laptop returned, since a stand-in looks like an own value, which no edit needs to replace | `ConversionTest` | an edit replaces what another peer has authored, whatever its route |
 | A laptop that had missed a change numbered peers and tables differently | reading | a store on its picture translates its log again for another first edition |
+| The repair sent what had ended before an earlier release added a mapping, since the first edition has always had all its mappings | reading the old `MappingStarts` | the source logs those starts, as it does for an edition that it takes late |
+| A copy of a campus from during its upgrade was put back, and stood in for a laptop that had made its repair already | reading | the laptop's hello tells, and the campus starts over |
+| A stand-in counted as an own row, so its delete under an old key did not reach the laptop | the scenarios, upgraded during faults | it has depth 1 |
 | An own row that got a new key on the picture lost the host's edits, and a new code of an own course went home as a correction | `PictureTest`, in 11 of 40 seeds | a keyed edit can name a former key, and an update goes to the own row alone |
 
 `PictureTest` types the same random edits on pictures and on upgraded peers that are offline, and compares every answer and the final tables.
 
 ## Results
+`crosswalk-lab week` of 0487a0a loaded 24 peers with 60,000 rows, on four cores of a busy machine. It then sent 50 edits a second for 130 s, while the peers were upgraded one by one in a random order, which took 200 s.
+No edit was refused. The upgrades ended 38 to 65 s after the last peer's start, and the workload's model found **0 differences in 88,026 rows**. That is one run.

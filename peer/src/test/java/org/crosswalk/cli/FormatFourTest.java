@@ -109,6 +109,7 @@ class FormatFourTest {
         Files.writeString(schema, Files.readString(schema).replace("name    TEXT", "name VARCHAR(9)"));
         // As on a machine that is given the folder anew.
         Files.delete(site.net().resolve(".applied"));
+        Files.delete(site.net().resolve("peers/.applied"));
         assertRefused("north", "cannot be removed, renamed, moved or given another type");
     }
 

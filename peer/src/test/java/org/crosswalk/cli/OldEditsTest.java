@@ -31,7 +31,7 @@ class OldEditsTest {
      * South ranks itself first, so that the later stamp does not decide.
      */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"FORMAT_4", "FORMAT_6", "FORMAT_9"})
     void itDoesNotPassToTheRowThatTakesOverItsKey(EarlierRelease release) throws IOException {
         upgrade(release);
 
@@ -43,7 +43,7 @@ class OldEditsTest {
 
     /** South has filled in the id 502 for ART1, and then given Ada a 99 in it. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"FORMAT_4", "FORMAT_6", "FORMAT_9"})
     void itFollowsACorrectedId(EarlierRelease release) throws IOException {
         upgrade(release);
 

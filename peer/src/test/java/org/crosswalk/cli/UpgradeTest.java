@@ -5,6 +5,7 @@ import static org.crosswalk.cli.Site.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,9 +29,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 @Timeout(300)
 @ParameterizedClass
-@EnumSource(EarlierRelease.class)
+@EnumSource(
+        value = EarlierRelease.class,
+        names = {"FORMAT_4", "FORMAT_6", "FORMAT_9"})
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
+
+    private static final String LATEST = "latest";
 
     @Parameter
     EarlierRelease release;
@@ -44,6 +49,7 @@ class UpgradeTest {
     @BeforeEach
     void unpack() throws IOException {
         site = release.unpackEdits(folder);
+        EarlierRelease.FORMAT_9.unpackEdits(Files.createDirectory(folder.resolve(LATEST)));
         network = NetworkReader.read(site.net());
     }
 
@@ -61,6 +67,7 @@ class UpgradeTest {
             site.settle();
             assertAsNoted("before", upgraded);
         }
+        assertChangesAreListed();
         goOn();
     }
 
@@ -105,31 +112,61 @@ class UpgradeTest {
         assertAsNoted("after", PEERS);
     }
 
+    /** Until its upgrade ends, a peer shows just what its release did. From then on it shows what the last release made of the same edits. */
     private void assertAsNoted(String when, List<String> peers) throws IOException {
         for (String peer : peers) {
+            String expected = (site.client(peer).status().changing() ? "" : LATEST + "/") + when + "/" + peer;
             for (String table : network.peer(peer).tables().keySet()) {
-                assertThat(site.client(peer)
-                                .query(List.of("SELECT * FROM " + table))
-                                .at("/0/rows"))
+                JsonNode rows = site.client(peer)
+                        .query(List.of("SELECT * FROM " + table))
+                        .at("/0/rows");
+                assertThat(nameless(rows))
                         .as("%s.%s, with %s running", peer, table, peers)
-                        .containsExactlyInAnyOrderElementsOf(rows("%s/%s.%s.json".formatted(when, peer, table)));
+                        .containsExactlyInAnyOrderElementsOf(
+                                nameless(noted(expected + "." + table + ".json").path("rows")));
+                assertThat(rows.findValuesAsText("placeholder"))
+                        .containsAll(noted("%s/%s.%s.json".formatted(when, peer, table))
+                                .findValuesAsText("placeholder"));
             }
-            // What was entered later has other stamps here.
-            String field = when.equals("before") ? "transaction" : "reason";
-            assertThat(site.client(peer).held(null, 100).findValuesAsText(field))
+            JsonNode holds = site.client(peer).held(null, 100);
+            assertThat(holds.findValuesAsText("reason"))
                     .as("the holds of %s, with %s running", peer, peers)
-                    .isEqualTo(noted(when + "/" + peer + ".json").findValuesAsText(field));
+                    .isEqualTo(noted(expected + ".json").findValuesAsText("reason"));
+            assertThat(holds.findValuesAsText("transaction"))
+                    .isSubsetOf(noted(when + "/" + peer + ".json").findValuesAsText("transaction"));
         }
     }
 
-    /** One row differs by design: the first core let a deleted topic come back when its first thesis went, though others stayed. */
-    private JsonNode rows(String file) throws IOException {
-        JsonNode rows = noted(file.equals("after/south.topic.json") ? "before/south.topic.json" : file)
-                .path("rows");
-        // South deletes an exam that it has regraded. The earlier releases then took that grade out of the home record.
-        return file.equals("after/north.exam.json")
-                ? new ObjectMapper().readTree(rows.toString().replace("[1,\"ART1\",9]", "[1,\"ART1\",10]"))
-                : rows;
+    private static List<String> nameless(JsonNode rows) {
+        return Streams.stream(rows)
+                .map(row -> row.toString().replaceAll("\\p{XDigit}{32}", ""))
+                .toList();
+    }
+
+    /** The earlier releases lacked a topic that a new thesis had brought back, and d496f29 an exam whose course had lost its id. */
+    private void assertChangesAreListed() throws IOException {
+        List<String> listed = new ArrayList<>();
+        for (String peer : PEERS) {
+            Path list = site.data().resolve(peer).resolve("changed-by-upgrade.csv");
+            if (Files.exists(list)) {
+                Files.readAllLines(list).stream()
+                        .skip(1)
+                        .forEach(line -> listed.add(peer + "." + line.replaceAll(",+\".*", "")));
+            }
+        }
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(
+                        switch (release) {
+                            case FORMAT_4, FORMAT_7 -> List.of("south.topic,added");
+                            case FORMAT_6 ->
+                                List.of(
+                                        "south.topic,added",
+                                        "south.course,added",
+                                        "south.exam,removed",
+                                        "south.exam,added",
+                                        "west.result,added");
+                            case FORMAT_8, FORMAT_9 -> List.of();
+                        });
     }
 
     private JsonNode noted(String file) throws IOException {

@@ -69,7 +69,12 @@ class ConversionTest {
     @ValueSource(strings = {"8910e27", "d496f29", "fc44f179", "6bd11ff6", LATEST})
     void editsGoOnAndRowsPlaceholdersAndHoldsStay(String release, @TempDir Path own) throws IOException {
         OldNetwork old = new OldNetwork(release + "-edits", own);
-        Cluster cluster = old.converted(0);
+        Cluster cluster = apart(old.converted(0));
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(old.notedRows("before"));
+        Stream.of("north", "south", "west")
+                .forEach(campus -> cluster.host(campus).setOffline(false));
+        cluster.runUntilQuiet();
+        assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("before"));
         connectAll(cluster);
         commit(cluster, LATER);
         undo(cluster, old);
