@@ -65,8 +65,7 @@ class UpgradeUnderLoadTest {
     private static Void enter(PeerClient north, AtomicInteger entered, AtomicBoolean isOver)
             throws IOException, InterruptedException {
         while (!isOver.get()) {
-            north.commit(
-                    sheet(FIRST + entered.get(), entered.get() % 20).getBytes(UTF_8));
+            north.commit(sheet(FIRST + entered.get(), entered.get() % 20).getBytes(UTF_8));
             entered.incrementAndGet();
             Thread.sleep(100);
         }
