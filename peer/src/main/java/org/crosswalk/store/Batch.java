@@ -51,6 +51,11 @@ public final class Batch {
         return new Batch(branch, this, mayPause);
     }
 
+    /** Another batch of the same store, for what need not be written with the turn. */
+    public Batch beside() {
+        return new Batch(store);
+    }
+
     public void merge(Batch branch) {
         writes.putAll(branch.writes);
         branch.counters.forEach(this::count);

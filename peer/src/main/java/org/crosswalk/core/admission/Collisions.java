@@ -42,6 +42,11 @@ public final class Collisions {
         }
     }
 
+    /** False if a review would change nothing. */
+    public boolean concern(Row row) {
+        return collides(row) || (count() > 0 && batch.get(Space.COLLISION.key().raw(row.id.bytes())) != null);
+    }
+
     private boolean collides(Row row) {
         return visibility.view(row) != null
                 && visibility.state(row).live(row.rel) instanceof Life life

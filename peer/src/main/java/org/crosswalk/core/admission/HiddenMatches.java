@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -128,7 +129,7 @@ public final class HiddenMatches {
             return Set.of();
         }
         Set<Event> exceptions = new HashSet<>(0);
-        for (Hidden hidden : ofRow.values()) {
+        for (Hidden hidden : lessPreviewed(ofRow.values())) {
             boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches || hasShownMember(row, hidden);
             if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
                 rows.reach(row, Tau.NONE);
@@ -136,6 +137,21 @@ public final class HiddenMatches {
             addExceptions(row, hidden, hasMatch, exceptions);
         }
         return exceptions;
+    }
+
+    private Collection<Hidden> lessPreviewed(Collection<Hidden> all) {
+        if (!(visibility.previewed() instanceof Preview preview)) {
+            return all;
+        }
+        List<Hidden> left = new ArrayList<>();
+        for (Hidden hidden : all) {
+            Preview.Matches less =
+                    preview.uncovered(hidden.tally, txn -> visibility.isHeld(visibility.writer(txn, hidden.feed)));
+            if (less.counts() != hidden.counts) {
+                left.add(hidden.plus(new Hidden(hidden.tally, hidden.feed, -less.more(), 0, -less.counts())));
+            }
+        }
+        return left;
     }
 
     /** The sum is too low if the end of a match shows while its start is held. So each member is counted by itself, and never below zero. */

@@ -29,6 +29,13 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
         return Stream.concat(rows.stream(), counts.stream().map(Count::row));
     }
 
+    /** The same, cut into one for each row or count. */
+    public Stream<Part> pieces() {
+        return Stream.concat(
+                rows.stream().map(row -> new Part(txn, serial, Set.of(row), List.of())),
+                counts.stream().map(count -> new Part(txn, serial, Set.of(), List.of(count))));
+    }
+
     private static Encoder key(Tau txn, long serial) {
         return Space.PART.key().tau(txn).number(serial);
     }

@@ -31,6 +31,8 @@ public final class PendingWrite {
     /** By transaction. A part is null while it is only on disk. */
     private final Map<Tau, @Nullable Part> parts = new HashMap<>(2);
 
+    private int weight;
+
     public PendingWrite(Tau wave, boolean isRepair) {
         this.wave = wave;
         this.isRepair = isRepair;
@@ -81,6 +83,19 @@ public final class PendingWrite {
     /** Whether it came in its own wave, without having been stuck. */
     public boolean cameLive() {
         return !excuses.isEmpty() && excuses.iterator().next().isLive();
+    }
+
+    /** About how many rows it writes, of which wide ones count as several. */
+    public int weight() {
+        return weight;
+    }
+
+    public void addWeight(int more) {
+        weight += more;
+    }
+
+    List<Long> serials() {
+        return serials;
     }
 
     public void addRow(Tau txn, Key row) {
@@ -140,7 +155,7 @@ public final class PendingWrite {
     }
 
     public void save(Batch batch) {
-        Encoder out = new Encoder().tau(wave).flag(isRepair);
+        Encoder out = new Encoder().tau(wave).flag(isRepair).number(weight);
         out.list(serials, out::number)
                 .list(staleRows, out::number)
                 .list(needs, out::tau)
@@ -165,6 +180,7 @@ public final class PendingWrite {
     private static PendingWrite read(byte[] record) {
         Decoder in = new Decoder(record);
         PendingWrite write = new PendingWrite(in.tau(), in.flag());
+        write.weight = in.integer();
         write.serials.addAll(in.list(in::number));
         write.staleRows.addAll(in.list(in::number));
         write.needs.addAll(in.list(in::tau));

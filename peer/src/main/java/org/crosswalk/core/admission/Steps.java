@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.protocol.Step;
@@ -15,38 +15,67 @@ import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 public final class Steps {
+    /** A heavier step is stored in parts, and a page of steps ends here. */
+    private static final int MOST_WEIGHT = 20_000;
+
     private List<Step> fresh = new ArrayList<>();
     private final Plan plan;
     private final Batch batch;
     private final Meta meta;
+    private final StepCodec codec;
+    private final StepParts parts;
+
+    /** The drafts of the kept steps that are in parts, by the steps' numbers. */
+    private final TreeMap<Long, InParts> inParts = new TreeMap<>();
+
+    private record InParts(long draft, long changes) {}
 
     public Steps(Plan plan, Batch batch, Meta meta) {
         this.plan = plan;
         this.batch = batch;
         this.meta = meta;
+        codec = new StepCodec(plan);
+        parts = new StepParts(codec, batch);
+        batch.forEach(key(0), (_, record) -> {
+            Decoder in = new Decoder(record);
+            inParts.put(in.number(), new InParts(in.number(), in.number()));
+        });
+    }
+
+    public StepParts.Draft newDraft() {
+        return parts.newDraft();
     }
 
     public void add(SortedSet<Tau> transactions, List<Step.Change> changes) {
         if (meta.isRecovering) {
             return;
         }
-        Encoder out = new Encoder(32 + 64 * changes.size()).number(transactions.size());
-        List<String> names = new ArrayList<>();
-        for (Tau txn : transactions) {
-            out.tau(txn);
-            names.add(plan.name(txn));
+        Step step = new Step(
+                meta.lastStep + 1, transactions.stream().map(plan::name).toList(), changes);
+        if (step.weight() > MOST_WEIGHT) {
+            StepParts.Draft draft = newDraft();
+            draft.putAll(changes, () -> {});
+            add(transactions, draft);
+        } else {
+            Encoder out = new Encoder(32 + 64 * changes.size());
+            batch.put(key(++meta.lastStep), codec.write(changes, codec.writeNames(transactions, out)));
+            fresh.add(step);
         }
-        for (Step.Change change : changes) {
-            out.number(plan.rel(change.table().name()).index)
-                    .flag(change.row() != null)
-                    .values(change.row() != null ? change.row() : change.key());
-        }
-        batch.put(key(++meta.lastStep), out);
-        fresh.add(new Step(meta.lastStep, names, changes));
+    }
+
+    /** The draft is not empty. */
+    public void add(SortedSet<Tau> transactions, StepParts.Draft draft) {
+        draft.keep(transactions);
+        long number = ++meta.lastStep;
+        inParts.put(number, new InParts(draft.number(), draft.size()));
+        batch.put(
+                keyInParts(number),
+                new Encoder().number(number).number(draft.number()).number(draft.size()));
+        fresh.add(read(number));
     }
 
     /** The steps that have been added since the last call. */
@@ -61,32 +90,48 @@ public final class Steps {
             return Optional.empty();
         }
         List<Step> steps = new ArrayList<>();
-        for (long at = number + 1, rows = 0; at <= meta.lastStep && steps.size() < limit && rows < 20_000; at++) {
-            Decoder in = new Decoder(requireNonNull(batch.get(key(at))));
-            steps.add(new Step(at, in.list(() -> plan.name(in.tau())), new ArrayList<>()));
-            for (; in.hasMore(); rows++) {
-                Rel rel = plan.rels.get(in.integer());
-                boolean exists = in.flag();
-                List<Value> values = in.values();
-                steps.getLast()
-                        .changes()
-                        .add(new Step.Change(
-                                rel.table,
-                                exists
-                                        ? rel.table.key().stream()
-                                                .map(values::get)
-                                                .toList()
-                                        : values,
-                                exists ? values : null));
-            }
+        for (long at = number + 1, weight = 0;
+                at <= meta.lastStep && steps.size() < limit && weight < MOST_WEIGHT;
+                at++) {
+            steps.add(read(at));
+            weight += steps.getLast().weight();
         }
         return Optional.of(steps);
     }
 
+    private Step read(long number) {
+        if (inParts.get(number) instanceof InParts large) {
+            return new Step(number, List.of(), List.of(), large.changes);
+        }
+        Decoder in = new Decoder(requireNonNull(batch.get(key(number))));
+        return new Step(number, codec.readNames(in), codec.readChanges(in));
+    }
+
+    /** Nothing if the step is no longer kept. */
+    public Optional<Step.Part> part(long number, byte @Nullable [] place) {
+        return Optional.ofNullable(inParts.get(number)).map(large -> parts.read(large.draft, place));
+    }
+
     public void forget(long upTo) {
         while (meta.forgottenSteps < Math.min(upTo, meta.lastStep)) {
-            batch.delete(key(++meta.forgottenSteps));
+            long number = ++meta.forgottenSteps;
+            if (inParts.remove(number) instanceof InParts large) {
+                batch.delete(keyInParts(number));
+                parts.drop(large.draft);
+            } else {
+                batch.delete(key(number));
+            }
         }
+    }
+
+    /** Frees some of the disk that large steps have taken. Returns whether more is to be freed. */
+    public boolean sweep() {
+        return parts.sweep();
+    }
+
+    /** No step has the number 0. */
+    private static Encoder keyInParts(long number) {
+        return key(0).fixed64(number);
     }
 
     private static Encoder key(long number) {

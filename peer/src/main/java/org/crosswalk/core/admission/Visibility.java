@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,11 @@ public final class Visibility implements Rows.Hiding, World {
     private final SpillMap<Long, Tau> waveOfSerial;
     private final SpillMap<Tau, Boolean> held;
     private final HiddenMatches matches;
+
+    private final List<Preview> previews = new ArrayList<>();
+
+    /** The one that shows at this moment. */
+    private @Nullable Preview previewed;
 
     public Visibility(Plan plan, Batch batch, Rows rows) {
         this.plan = plan;
@@ -80,7 +86,35 @@ public final class Visibility implements Rows.Hiding, World {
 
     /** The wave with which a serial is to show, or null if it is not pending. */
     public @Nullable Tau pendingWave(long serial) {
-        return waveOfSerial.isEmpty() ? null : waveOfSerial.get(serial);
+        return waveOfSerial.isEmpty() || (previewed != null && previewed.has(serial)) ? null : waveOfSerial.get(serial);
+    }
+
+    public Preview openPreview() {
+        previews.add(new Preview());
+        return previews.getLast();
+    }
+
+    public void close(Preview preview) {
+        previews.remove(preview);
+    }
+
+    /** Runs some reading as if the preview's writes had been uncovered. */
+    public void with(Preview preview, Runnable reading) {
+        previewed = preview;
+        rows.forgetViews();
+        reading.run();
+        previewed = null;
+        rows.forgetViews();
+    }
+
+    @Nullable
+    Preview previewed() {
+        return previewed;
+    }
+
+    @Override
+    public boolean isPreviewed(long serial) {
+        return previews.stream().anyMatch(preview -> preview.has(serial));
     }
 
     @Override

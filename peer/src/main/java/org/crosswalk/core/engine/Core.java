@@ -76,7 +76,7 @@ final class Core {
         rows = replay.rows;
         rows.hiding = visibility = new Visibility(plan, batch, rows);
         steps = new Steps(plan, batch, meta);
-        holds = new Holds(plan, batch, meta, rows, visibility, steps);
+        holds = new Holds(plan, meta, rows, visibility, steps, limits);
         delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), inbound);
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);

@@ -3,8 +3,10 @@ package org.crosswalk.core.engine;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
@@ -30,6 +32,9 @@ final class Inbound implements Delivery.Taker {
     private final Core core;
     private final List<Taken> taken = new ArrayList<>();
 
+    /** The waves that have got writes since their steps were last prepared. */
+    private final Set<Tau> grown = new LinkedHashSet<>();
+
     Inbound(Core core) {
         this.core = core;
     }
@@ -44,6 +49,12 @@ final class Inbound implements Delivery.Taker {
             taken.clear();
         }
         return hasMore;
+    }
+
+    /** Keeps the steps of large waves up with what has come of them. Returns whether one is still behind. */
+    boolean prepareSteps() {
+        grown.removeIf(wave -> !core.holds.prepare(wave, core.gate.writesOf(wave)));
+        return !grown.isEmpty();
     }
 
     @Override
@@ -131,6 +142,8 @@ final class Inbound implements Delivery.Taker {
         core.gate.file(arrival, !isRecovering);
         if (isRecovering) {
             arrival.main().uncover(core.visibility, core.batch);
+        } else {
+            grown.add(cause.wave());
         }
         return new Stored(firing, cause, changes.size());
     }

@@ -173,7 +173,9 @@ public final class ThirdEngine implements Engine {
             core.steps.takeFresh();
             core.recovery.serveIfCaughtUp();
         }
+        isBusy |= core.inbound.prepareSteps();
         List<Ready.Answer> answers = commitSome();
+        isBusy |= core.steps.sweep();
 
         if (core.jobs.isEmpty()) {
             core.isFollowingEdition = false;
@@ -418,7 +420,7 @@ public final class ThirdEngine implements Engine {
 
     @Override
     public Optional<Step.Part> part(long step, byte @Nullable [] place) {
-        return Optional.empty();
+        return core.steps.part(step, place);
     }
 
     @Override

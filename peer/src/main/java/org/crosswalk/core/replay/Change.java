@@ -3,6 +3,7 @@ package org.crosswalk.core.replay;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Given;
 import org.crosswalk.core.meaning.Packing;
@@ -13,6 +14,7 @@ import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.crosswalk.value.Value;
+import org.crosswalk.value.Weights;
 
 /** An event on its way to a row (count 1), its retraction (-1), or for a gathered claim so many matches more. Changes commute. */
 public final class Change {
@@ -131,6 +133,15 @@ public final class Change {
                                         given.line(),
                                         given.claim(),
                                         edit));
+    }
+
+    /** See {@link Weights}. */
+    public int weight() {
+        long chars = 0;
+        for (Cell cell : body.cells()) {
+            chars += cell == null ? 0 : Weights.chars(cell.value());
+        }
+        return Weights.ofRow(chars);
     }
 
     public Rel landing(Plan plan) {

@@ -179,6 +179,7 @@ public final class Firing {
         }
 
         private void send(Row speaker, int peer, Change change) {
+            replay.steps += change.weight() - 1;
             if (side == Side.LOCAL) {
                 slice.send(peer, change.at(change.landing(replay.plan), Change.OWN_RULES, change.edit));
             } else if (replay.resends.get(peer) instanceof Resend resend && resend.willRepeat(speaker)) {

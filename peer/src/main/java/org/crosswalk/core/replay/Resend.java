@@ -39,17 +39,19 @@ public final class Resend {
         return table == replay.plan.rels.size();
     }
 
-    /** Goes on for about so many rows, or for one short page, whose rows may be wide. */
+    /** Goes on for about so many rows, of which wide ones count as several. */
     public Slice run(int rows) {
         Slice slice = new Slice();
         for (long until = replay.steps + rows; !isDone() && replay.steps < until; ) {
             Rel rel = replay.plan.rels.get(table);
             List<Row> page = rel.speaksAbroad ? replay.rows.page(rel, lastDone, PAGE) : List.of();
-            page.forEach(row -> repeat(row, slice));
-            lastDone = page.isEmpty() ? null : page.getLast().id;
-            table += page.isEmpty() ? 1 : 0;
-            if (!page.isEmpty() && page.size() < PAGE) {
-                break;
+            for (int i = 0; i < page.size() && replay.steps < until; i++) {
+                repeat(page.get(i), slice);
+                lastDone = page.get(i).id;
+            }
+            if (page.isEmpty()) {
+                lastDone = null;
+                table++;
             }
         }
         return slice.summed();
@@ -57,10 +59,11 @@ public final class Resend {
 
     private void repeat(Row row, Slice slice) {
         List<Saying> all = replay.sayings.since(row, Side.REMOTE, Tau.NONE);
-        replay.steps += Math.max(1, all.size() - 1);
+        replay.steps += Math.max(row.weight(), all.size() - 1);
         for (int i = 1; i < all.size(); i++) {
             all.get(i).emit(all.get(i - 1), 1, (to, change) -> {
                 if (to == peer) {
+                    replay.steps += change.weight() - 1;
                     slice.send(to, change);
                 }
             });

@@ -46,6 +46,9 @@ public final class Row {
     public Value @Nullable [] shown;
     public boolean isShownKnown;
 
+    /** As of when its record was last read or written. */
+    int weight = 1;
+
     boolean isStored;
     boolean isDirty;
     /** The hash of some slots under which its remote speaker is known to be listed as a reader. */
@@ -64,6 +67,11 @@ public final class Row {
         this.id = id;
         this.rel = rel;
         this.key = key;
+    }
+
+    /** How many ordinary rows take as much of the heap. */
+    public int weight() {
+        return weight;
     }
 
     /** After all events. */

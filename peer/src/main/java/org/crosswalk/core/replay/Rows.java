@@ -26,6 +26,9 @@ public final class Rows {
     public interface Hiding {
         boolean isPending(long serial);
 
+        /** Whether readers' rows are being worked out with this serial, although it is still pending. */
+        boolean isPreviewed(long serial);
+
         boolean shows(Event event);
     }
 
@@ -33,6 +36,9 @@ public final class Rows {
     private static final int SMALL = 16;
     /** A page of wide rows ends early, so only an empty one is the last. */
     private static final int PAGE_BYTES = 1 << 20;
+
+    /** A record with so many bytes takes about as much heap again as a short one. */
+    private static final int BYTES_OF_A_ROW = 2_048;
 
     /** Stands for a new row until the turn ends, so that scans find it. */
     private static final byte[] BLANK = {0};
@@ -54,6 +60,8 @@ public final class Rows {
     private final List<Row> dirty = new ArrayList<>();
     /** The dirty rows that a scan may not find yet. */
     private final List<Row> unwritten = new ArrayList<>();
+
+    private long cachedWeight;
 
     public Rows(Plan plan, Batch batch, Limits limits) {
         this.limits = limits;
@@ -133,9 +141,15 @@ public final class Rows {
             row.isStored = true;
             Arrays.fill(row.isSilent, false);
             row.read(record);
+            row.weight = weightOf(record);
         }
+        cachedWeight += row.weight;
         cache.put(row.id, row);
         return row;
+    }
+
+    private static int weightOf(byte[] record) {
+        return 1 + record.length / BYTES_OF_A_ROW;
     }
 
     /** Up to so many rows that may have these values, after the given row. */
@@ -321,7 +335,10 @@ public final class Rows {
             row.events.removeIf(event -> event.died != 0 && !hiding.isPending(event.died));
             archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
-                batch.put(row.id.bytes(), row.write(0, row.events.size()));
+                byte[] record = row.write(0, row.events.size());
+                batch.put(row.id.bytes(), record);
+                cachedWeight += weightOf(record) - row.weight;
+                row.weight = weightOf(record);
             }
             row.isDirty = row.isUnpacked = false;
         }
@@ -332,8 +349,8 @@ public final class Rows {
 
     /** Only while nobody has a row in hand. */
     public void trim() {
-        while (dirty.isEmpty() && cache.size() > limits.cachedRows()) {
-            cache.pollFirstEntry();
+        while (dirty.isEmpty() && cachedWeight > limits.cachedRows() && !cache.isEmpty()) {
+            cachedWeight -= cache.pollFirstEntry().getValue().weight;
         }
         while (found.size() > limits.cachedRows() / 4) {
             found.pollFirstEntry();

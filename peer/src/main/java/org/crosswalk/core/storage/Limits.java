@@ -17,4 +17,19 @@ public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice, int c
     public Limits(int unsealedRows, int untakenBytes, int rowsPerSlice) {
         this(unsealedRows, untakenBytes, rowsPerSlice, unsealedRows, Math.clamp(rowsPerSlice, 1, 8));
     }
+
+    /** An own transaction that changes so many rows is committed over several turns. */
+    public int rowsOfLargeCommit() {
+        return Math.max(2, rowsPerSlice * Math.min(rowsPerSlice, 8));
+    }
+
+    /** The step of a wave that has brought so many rows is prepared while the rest arrives. */
+    public int rowsOfLargeWave() {
+        return rowsOfLargeCommit() * Math.min(rowsPerSlice, 4);
+    }
+
+    /** A step of so many rows goes through the heap a page at a time, even if it must be made in one turn. */
+    public int rowsOfLargeStep() {
+        return rowsOfLargeWave() * Math.min(rowsPerSlice, 4);
+    }
 }

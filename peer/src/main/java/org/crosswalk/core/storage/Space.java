@@ -53,7 +53,8 @@ public enum Space {
     SPILL('S'),
     COLLISION('C'),
     ENDED_MATCH('M'),
-    STEP('s');
+    STEP('s'),
+    STEP_PART('P');
 
     public final char code;
 

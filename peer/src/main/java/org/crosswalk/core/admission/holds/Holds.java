@@ -1,7 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import org.crosswalk.core.admission.Collisions;
@@ -14,9 +13,11 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -30,33 +31,42 @@ public final class Holds {
     private final Meta meta;
     private final Rows rows;
     private final Visibility visibility;
-    private final Constraints constraints;
-    private final Blame blame;
+    private final Steps steps;
     private final StandingHolds standing;
+    private final Checks checks;
     private final Trial trial;
     private final Settlement settlement;
     private final StepMaker stepMaker;
     private final Collisions collisions;
+    private final LargeSteps largeSteps;
 
-    public Holds(Plan plan, Batch batch, Meta meta, Rows rows, Visibility visibility, Steps steps) {
+    /** The step of the own transaction that is being tried on a branch. */
+    private @Nullable PreparedStep ofBranch;
+
+    public Holds(Plan plan, Meta meta, Rows rows, Visibility visibility, Steps steps, Limits limits) {
         this.plan = plan;
-        this.batch = batch;
         this.meta = meta;
         this.rows = rows;
         this.visibility = visibility;
-        constraints = new Constraints(plan, rows, visibility);
-        RelatedRows related = new RelatedRows(plan, rows, visibility);
-        blame = new Blame(plan, batch, rows, visibility, related);
+        this.steps = steps;
+        batch = rows.batch;
         standing = new StandingHolds(plan, batch, visibility);
-        trial = new Trial(plan, batch, rows, visibility, constraints, related, standing);
+        checks = Checks.of(plan, rows, visibility, standing);
+        trial = checks.trial();
+        collisions = checks.collisions();
         StrictOrder strictOrder = new StrictOrder(batch, rows, visibility, standing, trial);
-        settlement = new Settlement(rows, visibility, constraints, related, standing, trial, strictOrder, this::finder);
-        collisions = new Collisions(batch, visibility);
+        settlement = new Settlement(
+                rows, visibility, checks.constraints(), checks.related(), standing, trial, strictOrder, checks::finder);
         stepMaker = new StepMaker(batch, meta, visibility, trial, steps);
+        largeSteps = new LargeSteps(checks, steps, limits);
+        standing.onAdd(this::noteHold);
     }
 
-    private FaultFinder finder(FaultFinder.Purpose purpose) {
-        return new FaultFinder(plan, rows, visibility, constraints, blame, purpose);
+    private void noteHold(Tau writer) {
+        largeSteps.noteHold(writer);
+        if (ofBranch != null) {
+            ofBranch.holdsToTry().add(writer);
+        }
     }
 
     /** After a start. Each hold is tried again, a page at a time, since the constraints or the trust may have changed. */
@@ -73,7 +83,7 @@ public final class Holds {
     }
 
     public Constraints constraints() {
-        return constraints;
+        return checks.constraints();
     }
 
     public int count() {
@@ -87,19 +97,80 @@ public final class Holds {
 
     /** Shows these writes in one step, less what must be held. */
     public void show(List<PendingWrite> writes) {
-        trial.uncover(writes);
-        settle(writes);
+        if (largeSteps.finish(writes) instanceof PreparedStep prepared) {
+            take(prepared, writes);
+        } else {
+            trial.uncover(writes);
+            settle(writes);
+        }
+    }
+
+    /** If a wave is large, does a turn's worth of what showing its writes will take. Returns whether more may be left. */
+    public boolean prepare(Tau wave, List<PendingWrite> writes) {
+        return largeSteps.prepare(wave, writes);
+    }
+
+    /** The holds that it lifts show in a step of their own. */
+    private void take(PreparedStep prepared, List<PendingWrite> writes) {
+        largeSteps.dropAll();
+        for (PendingWrite write : writes) {
+            write.uncover(visibility, batch);
+            write.dropParts();
+        }
+        rows.forgetViews();
+        stepMaker.publish(writes, prepared);
+        trial.end();
+        for (Key item : prepared.mayCollide()) {
+            collisions.review(rows.get(item));
+            rows.trim();
+        }
+        prepared.holdsToTry().forEach(standing::disturb);
+        settle(List.of());
+    }
+
+    /** Tries an own transaction on a branch of the rows. One at a time, which is then shown or dropped. */
+    public final class OnBranch {
+        private final Checks checks;
+        private final PreparedStep prepared = new PreparedStep(steps.newDraft());
+
+        public OnBranch(Rows rows, Visibility visibility) {
+            checks = Checks.of(plan, rows, visibility, standing.forReading());
+            ofBranch = prepared;
+        }
+
+        public Constraints constraints() {
+            return checks.constraints();
+        }
+
+        /** Refuses it, or works out its step. */
+        public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
+            Outcome.Refused refusal = checks.tryOwn(write);
+            if (refusal == null) {
+                Batch branch = checks.rows().batch;
+                List<Step.Change> changes = new ArrayList<>();
+                prepared.addPlaceholders(StepMaker.addChanges(checks.trial(), changes));
+                prepared.draft().putAll(changes, branch::pace);
+                checks.noteCollisions(prepared);
+                checks.conclude(write.parts(branch), prepared);
+            }
+            return refusal;
+        }
+
+        /** After the branch has been merged. */
+        public void show(PendingWrite write) {
+            ofBranch = null;
+            take(prepared, List.of(write));
+        }
+
+        public void drop() {
+            ofBranch = null;
+            prepared.draft().discard();
+        }
     }
 
     /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
     public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
-        trial.uncover(List.of(write));
-        trial.refresh();
-        Outcome.Refused refusal = new OwnTransaction(write.wave(), trial, standing).refusal(this::finder);
-        if (refusal != null) {
-            trial.end();
-        }
-        return refusal;
+        return checks.tryOwn(write);
     }
 
     public void showOwn(PendingWrite write) {
@@ -108,6 +179,7 @@ public final class Holds {
 
     /** After rows were uncovered without a trial, as in a recovery. It also counts the placeholders anew. */
     public void showAndCheckAll(List<PendingWrite> writes) {
+        largeSteps.dropAll();
         trial.uncover(writes);
         trial.refresh();
         trial.end();
@@ -127,14 +199,12 @@ public final class Holds {
 
     private void check(List<Row> page, List<Key> faulty) {
         page.forEach(row -> trial.lookAgain(row).isUntested = true);
-        FaultFinder finder = finder(FaultFinder.Purpose.CHECK);
-        List<Fault> faults = new ArrayList<>();
-        for (TrialRow item : trial.refresh()) {
+        List<TrialRow> items = trial.refresh();
+        for (TrialRow item : items) {
             meta.placeholders += StepMaker.placeholders(item.now());
             collisions.review(item.row);
-            Arrays.stream(Fault.Kind.values()).forEach(kind -> finder.find(kind, item, faults));
         }
-        faults.forEach(fault -> faulty.add(fault.row().id));
+        checks.allFaults(items).forEach(fault -> faulty.add(fault.row().id));
         trial.end();
         rows.trim();
     }
@@ -142,6 +212,7 @@ public final class Holds {
     private void settle(List<PendingWrite> writes) {
         stepMaker.publish(writes, settlement.settle(writes));
         trial.rows().forEach(item -> collisions.review(item.row));
+        largeSteps.noteOtherStep(trial.rows());
         trial.end();
     }
 }

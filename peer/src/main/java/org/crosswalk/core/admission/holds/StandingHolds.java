@@ -30,17 +30,26 @@ final class StandingHolds {
     private final Plan plan;
     private final Batch batch;
     private final Visibility visibility;
-    private final KeyFilter slots = new KeyFilter();
+    private KeyFilter slots = new KeyFilter();
     /** By origin under {@code strict_order}: its first held transaction, on which all its later ones depend. */
     private final Map<Integer, Tau> firstOfOrigin = new HashMap<>();
 
     private Set<Tau> disturbed = new LinkedHashSet<>();
     private int count;
+    private Consumer<Tau> onAdd = _ -> {};
 
     StandingHolds(Plan plan, Batch batch, Visibility visibility) {
         this.plan = plan;
         this.batch = batch;
         this.visibility = visibility;
+    }
+
+    /** One that only collects whom a trial disturbs. It may miss the holds that are added from now on. */
+    StandingHolds forReading() {
+        StandingHolds reader = new StandingHolds(plan, batch, visibility);
+        reader.slots = slots;
+        reader.count = count;
+        return reader;
     }
 
     private static Encoder prefix(int kind) {
@@ -96,6 +105,11 @@ final class StandingHolds {
                         .values(shownKey));
         forEachEntry(writer, footprint, entry -> batch.put(entry, Batch.NOTHING));
         note(writer, footprint);
+        onAdd.accept(writer);
+    }
+
+    void onAdd(Consumer<Tau> listener) {
+        onAdd = listener;
     }
 
     private void note(Tau writer, Footprint footprint) {

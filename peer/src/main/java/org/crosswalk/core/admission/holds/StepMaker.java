@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what a trial has changed into a step for readers, and names the transactions that it shows. */
 final class StepMaker {
-    /** A row as readers know it. One item may take the place of another under that key. */
-    private record Address(Rel rel, List<Value> key) {}
-
     private final Batch batch;
     private final Meta meta;
     private final Visibility visibility;
@@ -46,26 +43,48 @@ final class StepMaker {
 
     void publish(List<PendingWrite> writes, Collection<Tau> lifted) {
         SortedSet<Tau> named = new TreeSet<>();
-        writes.forEach(write -> name(write, writes, named));
+        writes.forEach(write -> name(write, writes, trial::hasChanged, named));
         for (Tau writer : lifted) {
-            if (trial.parts(writer).stream().anyMatch(this::hasChanged)) {
+            if (trial.parts(writer).stream().anyMatch(trial::hasChanged)) {
                 named.add(writer.txn());
             }
         }
-        List<Step.Change> changes = changes();
-        if (!changes.isEmpty()) {
-            named.addAll(cancelled);
-            cancelled.clear();
+        List<Step.Change> changes = new ArrayList<>();
+        meta.placeholders += addChanges(trial, changes);
+        if (isStep(named, changes.size())) {
             steps.add(named, changes);
-        } else if (named.size() > 1) {
-            cancelled.addAll(named);
         }
     }
 
-    private void name(PendingWrite write, List<PendingWrite> all, Set<Tau> named) {
+    /** The same for changes that were worked out beforehand. */
+    void publish(List<PendingWrite> writes, PreparedStep prepared) {
+        SortedSet<Tau> named = new TreeSet<>();
+        for (PendingWrite write : writes) {
+            name(write, writes, prepared::hasChanged, named);
+            write.dropParts();
+        }
+        meta.placeholders += prepared.morePlaceholders();
+        if (isStep(named, prepared.draft().size())) {
+            steps.add(named, prepared.draft());
+        } else {
+            prepared.draft().discard();
+        }
+    }
+
+    private boolean isStep(Set<Tau> named, long changes) {
+        if (changes > 0) {
+            named.addAll(cancelled);
+            cancelled.clear();
+        } else if (named.size() > 1) {
+            cancelled.addAll(named);
+        }
+        return changes > 0;
+    }
+
+    private void name(PendingWrite write, List<PendingWrite> all, Predicate<Part> hasChanged, Set<Tau> named) {
         for (Part part : write.parts(batch)) {
             Tau txn = write.isRepair() ? part.txn() : write.wave();
-            if (!visibility.isHeld(txn) && (write.cameLive() || hasChanged(part))) {
+            if (!visibility.isHeld(txn) && (write.cameLive() || hasChanged.test(part))) {
                 named.add(txn);
             }
             // A transaction that has waited here may come wholly in the wave that lets it through.
@@ -73,7 +92,7 @@ final class StepMaker {
                     && write.needs().contains(part.txn())
                     && !named.contains(part.txn())
                     && !visibility.isHeld(part.txn())
-                    && hasChanged(part)
+                    && hasChanged.test(part)
                     && trial.parts(part.txn()).stream()
                             .allMatch(each -> all.stream().anyMatch(shown -> shown.id() == each.serial()))) {
                 named.add(part.txn());
@@ -81,39 +100,29 @@ final class StepMaker {
         }
     }
 
-    private boolean hasChanged(Part part) {
-        return part.items()
-                .anyMatch(id -> trial.find(id) instanceof TrialRow item && (item.isChanged() || item.movesOthers));
-    }
-
-    private List<Step.Change> changes() {
+    /** Returns how many more placeholders show with them. */
+    static long addChanges(Trial trial, List<Step.Change> changes) {
         Map<Address, Value @Nullable []> before = new HashMap<>();
         Map<Address, Value @Nullable []> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
             if (item.isChanged() && item.before instanceof Value[] values) {
-                Address address = address(item.row.rel, values);
+                Address address = Address.of(item.row.rel, values);
                 before.put(address, values);
                 after.putIfAbsent(address, null);
             }
             if (item.isChanged() && item.now() instanceof Value[] values) {
-                after.put(address(item.row.rel, values), values);
+                after.put(Address.of(item.row.rel, values), values);
             }
         }
-        List<Step.Change> changes = new ArrayList<>();
-        after.forEach((address, now) -> {
-            Value[] was = before.get(address);
-            if (!Arrays.equals(was, now)) {
-                changes.add(new Step.Change(address.rel.table, address.key, now == null ? null : List.of(now)));
-                meta.placeholders += placeholders(now) - placeholders(was);
+        long placeholders = 0;
+        for (Map.Entry<Address, Value @Nullable []> now : after.entrySet()) {
+            Value[] was = before.get(now.getKey());
+            if (!Arrays.equals(was, now.getValue())) {
+                changes.add(now.getKey().changeTo(now.getValue()));
+                placeholders += placeholders(now.getValue()) - placeholders(was);
             }
-        });
-        return changes;
-    }
-
-    private static Address address(Rel rel, Value[] row) {
-        Value[] key = new Value[rel.key.length];
-        Arrays.setAll(key, place -> row[rel.key[place]]);
-        return new Address(rel, List.of(key));
+        }
+        return placeholders;
     }
 
     static int placeholders(Value @Nullable [] row) {

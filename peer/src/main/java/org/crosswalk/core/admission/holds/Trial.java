@@ -45,6 +45,8 @@ final class Trial {
     /** The values all of whose rows are stale already. */
     private final Set<Value> rebound = new HashSet<>();
 
+    private long weight;
+
     Trial(
             Plan plan,
             Batch batch,
@@ -67,9 +69,19 @@ final class Trial {
         return items.values();
     }
 
+    /** Of its rows. */
+    long weight() {
+        return weight;
+    }
+
     @Nullable
     TrialRow find(Key id) {
         return items.get(id);
+    }
+
+    boolean hasChanged(Part part) {
+        return part.items()
+                .anyMatch(id -> items.get(id) instanceof TrialRow item && (item.isChanged() || item.movesOthers));
     }
 
     /** Takes a row in as it shows now. */
@@ -78,6 +90,7 @@ final class Trial {
         if (item == null) {
             item = new TrialRow(row, visibility.view(row));
             items.put(row.id, item);
+            weight += row.weight();
         }
         return item;
     }
@@ -96,6 +109,7 @@ final class Trial {
     /** A cleared table would keep the size of the largest trial. */
     void end() {
         items = new LinkedHashMap<>();
+        weight = 0;
         stale = new LinkedHashSet<>();
         partsOf = new HashMap<>();
         rebound.clear();
@@ -105,14 +119,16 @@ final class Trial {
 
     void uncover(List<PendingWrite> writes) {
         for (PendingWrite write : writes) {
-            for (Part part : write.parts(batch)) {
-                touch(part, false);
-                standing.disturb(part.txn());
-                standing.disturb(Visibility.echoOf(part.txn()));
-            }
+            write.parts(batch).forEach(this::beforeUncovering);
         }
         writes.forEach(write -> write.uncover(visibility, batch));
         related.forget();
+    }
+
+    void beforeUncovering(Part part) {
+        touch(part, false);
+        standing.disturb(part.txn());
+        standing.disturb(Visibility.echoOf(part.txn()));
     }
 
     void setHeld(Collection<Tau> writers, boolean isHeld) {
@@ -148,7 +164,7 @@ final class Trial {
         }
     }
 
-    private void takeWithRelated(Row row) {
+    void takeWithRelated(Row row) {
         TrialRow item = take(row);
         if (!item.hasRelated) {
             stale.add(item);

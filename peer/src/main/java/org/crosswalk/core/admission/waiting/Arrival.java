@@ -98,6 +98,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             return write(wave).lastSerial();
         }
         PendingWrite write = write(owner(change));
+        write.addWeight(Math.max(change.weight(), row.weight()));
         if (change.kind == Change.COUNT) {
             write.addCount(
                     change.txn,

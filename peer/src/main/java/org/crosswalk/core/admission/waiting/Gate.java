@@ -108,6 +108,11 @@ public final class Gate implements Pages.Listener {
         return waves.get(stamp) instanceof OpenWave wave && !wave.writes.isEmpty();
     }
 
+    /** What has come of a wave that is still to show. */
+    public List<PendingWrite> writesOf(Tau stamp) {
+        return waves.get(stamp) instanceof OpenWave wave ? wave.writes : List.of();
+    }
+
     boolean mayNeedOpen(Tau stamp) {
         return isOpen(stamp) || (stamp.origin() != plan.self && waves.hasActiveBefore(stamp));
     }

@@ -1,0 +1,242 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Preview;
+import org.crosswalk.core.admission.StepParts;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the step of some pending writes a page of rows at a time, and over any number of turns. Each page is looked at twice: as it
+ * shows, and as it would. Other steps are taken meanwhile, and their rows are then looked at again, so nothing ever begins anew.
+ *
+ * <p>After {@link #add}, the draft has just the rows that differ between the two, and each broken constraint has one of its rows among the
+ * faulty ones. It decides nothing, so it can be dropped at any time.
+ */
+final class LargeStep {
+    /** What an address has in the draft, and what it would show. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Outlook(StepParts.@Nullable Entry drafted, Value @Nullable [] row) {}
+
+    /** An item with more events is looked at once for all the writes that are added together. */
+    private static final int FEW_EVENTS = 16;
+
+    private final Checks checks;
+    private final Rows rows;
+    private final Visibility visibility;
+    private final Trial trial;
+    private final int pageWeight;
+    private final Preview preview;
+    private final PreparedStep prepared;
+
+    /** The items that other steps have touched since the last look, each with the row that it showed then. */
+    private final Map<Key, Value @Nullable []> touched = new LinkedHashMap<>();
+
+    /** Mostly what they lack is still to come. */
+    private final SequencedSet<Key> faulty = new LinkedHashSet<>();
+
+    /** What the page has of the writes, a row to each. */
+    private final List<Part> pieces = new ArrayList<>();
+
+    private int writes;
+    private long weight;
+    private long othersRows;
+
+    LargeStep(Checks checks, PreparedStep prepared, int pageWeight) {
+        this.checks = checks;
+        this.prepared = prepared;
+        this.pageWeight = pageWeight;
+        rows = checks.rows();
+        visibility = checks.visibility();
+        trial = checks.trial();
+        preview = visibility.openPreview();
+    }
+
+    PreparedStep prepared() {
+        return prepared;
+    }
+
+    boolean has(PendingWrite write) {
+        return preview.has(write.id());
+    }
+
+    /** Whether it has none but these. */
+    boolean isAmong(List<PendingWrite> all) {
+        return all.stream().filter(this::has).count() == writes;
+    }
+
+    /** Keeping it up to date has cost more than making it anew would. */
+    boolean isOutworn() {
+        return othersRows > weight + 4L * pageWeight;
+    }
+
+    void noteOtherStep(Collection<TrialRow> items) {
+        othersRows += items.size();
+        for (TrialRow item : items) {
+            if (!touched.containsKey(item.row.id)) {
+                touched.put(item.row.id, item.before);
+            }
+        }
+    }
+
+    void add(List<PendingWrite> more) {
+        lookAgain(List.copyOf(touched.keySet()));
+        touched.clear();
+        for (PendingWrite write : more) {
+            preview.add(write, rows.batch);
+            write.dropParts();
+            writes++;
+            weight += write.weight();
+        }
+        Set<Key> seen = new HashSet<>();
+        for (PendingWrite write : more) {
+            write.parts(rows.batch).stream().flatMap(Part::pieces).forEach(piece -> take(piece, seen));
+            write.dropParts();
+        }
+        endPage(false);
+        while (!more.isEmpty() && !faulty.isEmpty() && clearsSomeFaults()) {}
+    }
+
+    /** Whether it can be taken as it is. */
+    boolean isSound() {
+        while (!faulty.isEmpty() && clearsSomeFaults()) {}
+        return faulty.isEmpty();
+    }
+
+    void close() {
+        visibility.close(preview);
+    }
+
+    private void take(Part piece, Set<Key> seen) {
+        Row row = rows.get(piece.items().findFirst().orElseThrow());
+        if (row.segments == 0 && row.events.size() > FEW_EVENTS && !seen.add(row.id) && !visibility.hasHolds()) {
+            prepared.noteChanged(piece);
+            return;
+        }
+        trial.beforeUncovering(piece);
+        pieces.add(piece);
+        if (trial.weight() >= pageWeight) {
+            endPage(false);
+        }
+    }
+
+    /** Looks at the oldest page of the faulty items, and returns whether none of them is so any more. */
+    private boolean clearsSomeFaults() {
+        List<Key> oldest = faulty.stream().limit(pageWeight).toList();
+        oldest.forEach(faulty::remove);
+        int others = faulty.size();
+        lookAgain(oldest);
+        return faulty.size() == others;
+    }
+
+    private void lookAgain(List<Key> items) {
+        for (Key item : items) {
+            trial.takeWithRelated(rows.get(item));
+            if (trial.weight() >= pageWeight) {
+                endPage(true);
+            }
+        }
+        endPage(true);
+    }
+
+    /** Without {@code checksAll}, what a row has in common with the one that shows is taken to be sound, unless the draft has changed it. */
+    private void endPage(boolean checksAll) {
+        if (trial.rows().isEmpty()) {
+            return;
+        }
+        Map<Address, Outlook> outlooks = new LinkedHashMap<>();
+        visibility.with(preview, () -> {
+            trial.refresh();
+            Map<Address, Value[]> known = byAddress(TrialRow::now);
+            List<TrialRow> toCheck = new ArrayList<>(trial.rows());
+            for (TrialRow item : trial.rows()) {
+                item.isUntested = checksAll;
+                addFormer(item, touched.get(item.row.id), toCheck);
+                for (Address address : addresses(item)) {
+                    StepParts.Entry drafted = prepared.draft().get(address.rel(), address.key());
+                    outlooks.put(address, new Outlook(drafted, rowAt(address, known)));
+                    item.isUntested |= drafted != null;
+                    if (drafted != null && drafted.change().row() instanceof List<Value> former) {
+                        addFormer(item, former.toArray(Value[]::new), toCheck);
+                    }
+                }
+            }
+            checks.allFaults(toCheck).forEach(fault -> faulty.add(fault.row().id));
+            checks.noteCollisions(prepared);
+        });
+        Map<Address, Value[]> known = byAddress(item -> item.before);
+        outlooks.forEach((address, outlook) -> draft(address, rowAt(address, known), outlook));
+        checks.conclude(pieces, prepared);
+        pieces.clear();
+        prepared.draft().save();
+        rows.flush();
+    }
+
+    /** Children may have been checked against a row that the item would then have shown. */
+    private static void addFormer(TrialRow item, Value @Nullable [] former, List<TrialRow> toCheck) {
+        if (former != null && !Arrays.equals(former, item.now())) {
+            TrialRow gone = new TrialRow(item.row, former);
+            gone.see(null);
+            toCheck.add(gone);
+        }
+    }
+
+    private Map<Address, Value[]> byAddress(Function<TrialRow, Value @Nullable []> shown) {
+        Map<Address, Value[]> known = new HashMap<>();
+        for (TrialRow item : trial.rows()) {
+            if (shown.apply(item) instanceof Value[] row) {
+                known.put(Address.of(item.row.rel, row), row);
+            }
+        }
+        return known;
+    }
+
+    private Value @Nullable [] rowAt(Address address, Map<Address, Value[]> known) {
+        return known.get(address) instanceof Value[] row ? row : address.find(visibility);
+    }
+
+    /** All under which the item shows, would show, or has been seen to do either. */
+    private List<Address> addresses(TrialRow item) {
+        Row row = item.row;
+        if (row.rel.isBindings) {
+            return List.of();
+        }
+        Set<List<Value>> others = new LinkedHashSet<>(prepared.draft().otherKeys(row.id));
+        boolean hasMore = false;
+        for (Value[] values : Arrays.asList(item.before, item.now())) {
+            List<Value> key =
+                    values == null ? row.key : Address.of(row.rel, values).key();
+            hasMore |= !key.equals(row.key) && others.add(key);
+        }
+        if (hasMore) {
+            prepared.draft().setOtherKeys(row.id, others);
+        }
+        others.add(row.key);
+        return others.stream().map(key -> new Address(row.rel, key)).toList();
+    }
+
+    private void draft(Address address, Value @Nullable [] shown, Outlook outlook) {
+        int more = StepMaker.placeholders(outlook.row) - StepMaker.placeholders(shown);
+        StepParts.Entry entry =
+                Arrays.equals(shown, outlook.row) ? null : new StepParts.Entry(address.changeTo(outlook.row), more);
+        prepared.draft().replace(address.rel(), address.key(), outlook.drafted, entry);
+        prepared.addPlaceholders(more - (outlook.drafted == null ? 0 : outlook.drafted.morePlaceholders()));
+    }
+}
