@@ -59,7 +59,7 @@ public enum CoreKind {
         return switch (this) {
             case SECOND ->
                 new SecondEngine(network, identity, store, org.crosswalk.completion.Limits.USUAL, coroutines);
-            case THIRD -> Engines.open(network, identity, store, limits);
+            case THIRD -> Engines.open(network, identity, store, limits, coroutines);
         };
     }
 

@@ -10,4 +10,21 @@ public interface Coroutine {
 
     /** Makes the pause that the code is in throw. */
     void cancel();
+
+    /** For a host that lends no thread: the code runs to its end at once. */
+    static Coroutine withoutPauses(Runnable code) {
+        return new Coroutine() {
+            @Override
+            public boolean resume() {
+                code.run();
+                return true;
+            }
+
+            @Override
+            public void pause() {}
+
+            @Override
+            public void cancel() {}
+        };
+    }
 }

@@ -34,7 +34,8 @@ public final class Batch {
     /** For a branch: the batch that its own counters are added to, and what it does at each {@link #pace}. */
     private final @Nullable Batch trunk;
 
-    private final Runnable pacer;
+    private Runnable pacer;
+    private long bytesPut;
 
     public Batch(Store store) {
         this(store, null, () -> {});
@@ -64,6 +65,22 @@ public final class Batch {
     /** Marks a place in a long loop, at which work on a branch may pause. */
     public void pace() {
         pacer.run();
+    }
+
+    /** The pacer may pause the work, or end it with an exception. */
+    public void paceBy(Runnable other) {
+        pacer = other;
+    }
+
+    /** A measure of the work so far. */
+    public long bytesPut() {
+        return bytesPut;
+    }
+
+    /** Takes over the writes of a batch on a {@link Branch}. This one has changed none of their keys or counters. */
+    public void takeOver(Batch branch) {
+        writes.putAll(branch.writes);
+        branch.changedCounters.keySet().forEach(name -> setCounter(name, branch.counter(name)));
     }
 
     public byte @Nullable [] get(Encoder key) {
@@ -211,6 +228,7 @@ public final class Batch {
 
     private void write(byte[] key, byte[] value) {
         byte[] before = writes.put(key, value);
+        bytesPut += key.length + value.length;
         if (!marks.isEmpty()) {
             undoing.add(() -> writes.compute(key, (_, _) -> before));
         }

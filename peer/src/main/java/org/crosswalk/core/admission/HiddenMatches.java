@@ -54,6 +54,18 @@ public final class HiddenMatches {
                 new SpillMap.Codec<>((row, out) -> out.raw(row.bytes()), HiddenMatches::write, HiddenMatches::read));
     }
 
+    /** On a branch of another's. */
+    HiddenMatches(HiddenMatches trunk, Rows rows, Visibility visibility) {
+        this.batch = rows.batch;
+        this.rows = rows;
+        this.visibility = visibility;
+        byRow = trunk.byRow.branch();
+    }
+
+    SpillMap<?, ?> map() {
+        return byRow;
+    }
+
     private static void write(Map<Long, Hidden> ofRow, Encoder out) {
         ofRow.values()
                 .forEach(one -> out.fixed64(one.tally)

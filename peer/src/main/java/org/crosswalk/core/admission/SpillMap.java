@@ -1,5 +1,9 @@
 package org.crosswalk.core.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -41,12 +45,48 @@ public final class SpillMap<K, V> {
     private final KeyFilter filter = new KeyFilter();
     private int inStore;
 
+    /** For a branch: the map that it reads through to, and what it has found there. */
+    private final @Nullable SpillMap<K, V> trunk;
+
+    private final Map<K, byte[]> found = new HashMap<>();
+
     public SpillMap(Batch batch, Name name, int most, Codec<K, V> codec) {
+        this(batch, name, most, codec, null);
+        LargeScan.forEach(batch, prefix(), (key, _) -> batch.delete(key), batch::commit);
+    }
+
+    private SpillMap(Batch batch, Name name, int most, Codec<K, V> codec, @Nullable SpillMap<K, V> trunk) {
         this.batch = batch;
         this.name = name;
         this.most = most;
         this.codec = codec;
-        LargeScan.forEach(batch, prefix(), (key, _) -> batch.delete(key), batch::commit);
+        this.trunk = trunk;
+    }
+
+    /** A map that copies this one's entries as they are asked for. It is never empty, and never trimmed. */
+    SpillMap<K, V> branch() {
+        return new SpillMap<>(batch, name, most, codec, this);
+    }
+
+    /** Whether an entry that a branch has asked for has changed since. */
+    boolean isOutdated() {
+        SpillMap<K, V> now = requireNonNull(trunk);
+        return found.entrySet().stream().anyMatch(was -> !Arrays.equals(was.getValue(), now.record(was.getKey())));
+    }
+
+    /** Gives the trunk the entries of a branch that is not outdated. */
+    void merge() {
+        SpillMap<K, V> into = requireNonNull(trunk);
+        found.keySet().forEach(into::remove);
+        inHeap.forEach(into::put);
+    }
+
+    private byte[] record(K key) {
+        Encoder record = new Encoder(0);
+        if (get(key) instanceof V value) {
+            codec.write.accept(value, record);
+        }
+        return record.toBytes();
     }
 
     private Encoder prefix() {
@@ -64,11 +104,18 @@ public final class SpillMap<K, V> {
     }
 
     public boolean isEmpty() {
-        return size() == 0;
+        return size() == 0 && trunk == null;
     }
 
     /** The value may be changed in place until the next {@link #trim}. */
     public @Nullable V get(K key) {
+        if (trunk != null && !found.containsKey(key)) {
+            byte[] record = trunk.record(key);
+            found.put(key, record);
+            if (record.length > 0) {
+                inHeap.put(key, codec.read.apply(new Decoder(record)));
+            }
+        }
         V value = inHeap.get(key);
         if (value == null
                 && inStore > 0

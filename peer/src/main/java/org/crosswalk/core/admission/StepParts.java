@@ -25,7 +25,8 @@ public final class StepParts {
     /** A part ends with the record that passes this, since every reader that is behind has one in the heap. */
     private static final int BYTES_OF_A_PART = 1 << 20;
 
-    private static final int WEIGHT_OF_A_RECORD = 500;
+    private static final int BYTES_OF_A_WRITE = 64 << 10;
+    private static final int NAMES_OF_A_RECORD = 500;
     private static final int DELETES_IN_A_TURN = 2_000;
 
     /** In place of a draft's number, before the marks. */
@@ -40,6 +41,8 @@ public final class StepParts {
     private final Batch batch;
     private final Batch aside;
     private final Deque<Long> unused = new ArrayDeque<>();
+
+    private long bytesSaved;
 
     /** Of the first unused draft. A scan from its start would have to step over all that is deleted. */
     private @Nullable Encoder lastDeleted;
@@ -115,10 +118,15 @@ public final class StepParts {
         return !unused.isEmpty();
     }
 
-    /** What a draft has under one key of a table, and how many more placeholders readers see with it. */
-    public record Entry(Step.Change change, int morePlaceholders) {}
+    /**
+     * What a draft has under one key of a table.
+     *
+     * @param hashBefore of the row that shows there without it
+     * @param morePlaceholders how many more show with it
+     */
+    public record Entry(Step.Change change, long hashBefore, int morePlaceholders) {}
 
-    /** The changes of a step that may never be taken. They are given all at once, or else row by row. */
+    /** The changes of a step that may never be taken. */
     public final class Draft {
         private final long number;
         private long changes;
@@ -135,30 +143,12 @@ public final class StepParts {
             return changes;
         }
 
-        /** They name each row once. */
-        public void putAll(List<Step.Change> all, Runnable forEachChange) {
-            long weight = 0;
-            for (int from = 0, to = 1; to <= all.size(); to++) {
-                forEachChange.run();
-                weight += all.get(to - 1).weight();
-                if (weight >= WEIGHT_OF_A_RECORD || to == all.size()) {
-                    aside.put(
-                            key(number).octet(CHANGES).fixed32(from),
-                            codec.write(all.subList(from, to), new Encoder()));
-                    save();
-                    from = to;
-                    weight = 0;
-                }
-            }
-            changes = all.size();
-        }
-
         public @Nullable Entry get(Rel rel, List<Value> shownKey) {
             if (!(aside.get(entryKey(rel, shownKey)) instanceof byte[] record)) {
                 return null;
             }
             Decoder in = new Decoder(record);
-            return new Entry(codec.readChanges(in).getFirst(), (int) in.signed());
+            return new Entry(codec.readChanges(in).getFirst(), in.fixed64(), (int) in.signed());
         }
 
         /** Null is no entry. */
@@ -167,9 +157,12 @@ public final class StepParts {
             if (entry != null) {
                 aside.put(
                         entryKey(rel, shownKey),
-                        codec.write(List.of(entry.change), new Encoder()).signed(entry.morePlaceholders));
+                        codec.write(List.of(entry.change), new Encoder()).fixed64(entry.hashBefore).signed(entry.morePlaceholders));
             } else if (old != null) {
                 aside.delete(entryKey(rel, shownKey));
+            }
+            if (aside.bytesPut() > bytesSaved + BYTES_OF_A_WRITE) {
+                save();
             }
         }
 
@@ -191,14 +184,14 @@ public final class StepParts {
             aside.put(key(number).octet(OTHER_KEYS).raw(item.bytes()), out.list(keys, out::values));
         }
 
-        /** Frees the heap of what has been put. */
-        public void save() {
+        private void save() {
+            bytesSaved = aside.bytesPut();
             aside.commit();
         }
 
         /** It is used from the end of this turn on. */
         void keep(Collection<Tau> transactions) {
-            for (List<Tau> some : Iterables.partition(transactions, WEIGHT_OF_A_RECORD)) {
+            for (List<Tau> some : Iterables.partition(transactions, NAMES_OF_A_RECORD)) {
                 aside.put(key(number).octet(TRANSACTIONS).tau(some.getFirst()), codec.writeNames(some, new Encoder()));
             }
             save();

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -63,6 +64,30 @@ public final class Visibility implements Rows.Hiding, World {
                 SpillMap.USUAL_SIZE,
                 new SpillMap.Codec<>((writer, out) -> out.tau(writer), (flag, out) -> out.flag(flag), Decoder::flag));
         matches = new HiddenMatches(batch, rows, this);
+    }
+
+    /** For the rows of a branch of the store. */
+    public Visibility(Visibility trunk, Rows rows) {
+        this.plan = trunk.plan;
+        this.rows = rows;
+        strict.or(trunk.strict);
+        waveOfSerial = trunk.waveOfSerial.branch();
+        held = trunk.held.branch();
+        matches = new HiddenMatches(trunk.matches, rows, this);
+    }
+
+    /** Whether something that a branch has read has since been shown or hidden. */
+    public boolean isOutdated() {
+        return maps().anyMatch(SpillMap::isOutdated);
+    }
+
+    /** Hides in the trunk what a branch has hidden. */
+    public void merge() {
+        maps().forEach(SpillMap::merge);
+    }
+
+    private Stream<SpillMap<?, ?>> maps() {
+        return Stream.of(waveOfSerial, held, matches.map());
     }
 
     /** Bounds what is in the heap. Not while the batch is marked. */

@@ -1,22 +1,22 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
-import org.crosswalk.core.edit.Editor;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.Intake;
 import org.crosswalk.request.Memo;
 import org.crosswalk.store.Decoder;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** Runs this peer's own transactions. Each is checked, shown and logged in one turn, and what it says to other peers follows in slices. */
+/** Runs this peer's own transactions. Each but a {@link LargeCommit} is checked, shown and logged in one turn, and what it says to other peers follows in slices. */
 final class Commits {
     private final Core core;
 
@@ -37,44 +37,56 @@ final class Commits {
         return Memo.read(id, in).answer(edits, core.plan.name(stamp), text);
     }
 
-    Outcome commit(@Nullable String id, List<Edit> edits) {
-        if (answerTo(id, edits) instanceof Outcome earlier) {
-            return earlier;
-        }
-        Editor editor = core.editor();
-        Intake intake = Intake.of(id, edits, editor, editor, core.ids, core.batch);
-        if (!(intake instanceof Intake.Accepted accepted)) {
-            return ((Intake.Refused) intake).refusal();
-        }
+    /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. */
+    @Nullable
+    Outcome commit(Submission submission) {
         Tau stamp = core.clock.forTransaction(core.delivery.wallMs());
-        List<Change> changes;
-        try {
-            accepted.forEachChange(editor, editor::run);
-            changes = editor.changes(stamp, accepted.expects());
-        } catch (Editor.Refusal refusal) {
-            return refusal.outcome;
-        }
-        return tryAndShow(stamp, changes, editor, accepted);
-    }
-
-    /** Only the rules within this peer and its constraints can still refuse it, and then nothing of it is left. */
-    private Outcome tryAndShow(Tau stamp, List<Change> changes, Editor editor, Intake.Accepted accepted) {
+        Attempt attempt = new Attempt(core, core.replay, core.visibility, core.holds.constraints(), stamp);
         core.batch.mark();
-        Arrival arrival = new Arrival(core.gate, core.replay, stamp, Arrival.Kind.OWN, 0);
-        Firing firing = core.replay.apply(changes, arrival);
-        Outcome.Refused unseen = editor.checkThatAllShows();
-        if ((unseen != null ? unseen : core.holds.tryOwn(arrival.main())) instanceof Outcome.Refused refused) {
-            core.gate.drop(arrival);
-            core.replay.undo();
+        core.batch.paceBy(new Effort(core.batch, core.limits.rowsOfLargeWave(), () -> {
+            throw new TooLarge();
+        }));
+        Outcome.Refused refusal = null;
+        boolean isAccepted = false;
+        try {
+            refusal = attempt.run(submission, core.ids, core.holds::tryOwn);
+            isAccepted = refusal == null;
+        } catch (TooLarge _) {
+            core.holds.dropOwn();
+        }
+        core.batch.paceBy(() -> {});
+        if (!isAccepted) {
+            attempt.undo(core.gate);
             core.batch.undo();
-            return refused;
+            return refusal;
         }
         core.batch.keep();
-        core.gate.file(arrival, false);
-        core.holds.showOwn(arrival.main());
-        log(stamp, changes, accepted.memo());
-        core.jobs.fire(firing, core.delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
-        return new Outcome.Committed(core.plan.name(stamp), stamp.sortable(), accepted.generated());
+        return publish(attempt.result(), attempt.result().firing(), core.holds::showOwn);
+    }
+
+    /** Breaks off an {@link Attempt}. */
+    static final class TooLarge extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TooLarge() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** Shows and logs a transaction that nothing has refused, and begins to send it. */
+    Outcome publish(Attempt.Result done, Firing firing, Consumer<PendingWrite> show) {
+        Tau stamp = done.stamp();
+        core.gate.file(done.arrival(), false);
+        show.accept(done.arrival().main());
+        log(stamp, done.changes(), done.request().memo());
+        core.jobs.fire(
+                firing,
+                core.delivery.outboxes.newRoot(stamp),
+                0,
+                stamp,
+                done.changes().size());
+        return new Outcome.Committed(
+                core.plan.name(stamp), stamp.sortable(), done.request().generated());
     }
 
     /** Runs a transaction that has been acknowledged already. It cannot be refused, only held. */

@@ -32,6 +32,7 @@ import org.crosswalk.request.IdMaker;
 import org.crosswalk.request.Memo;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Store;
+import org.crosswalk.store.Trunk;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class Core {
     final Plan plan;
     final Limits limits;
+    final Trunk trunk;
     final Batch batch;
     final Meta meta;
     final Replay replay;
@@ -66,7 +68,8 @@ final class Core {
     Core(Plan plan, Identity identity, Store store, Limits limits, long nonce, BiFunction<Plan, Batch, Legacy> legacy) {
         this.plan = plan;
         this.limits = limits;
-        batch = new Batch(store);
+        trunk = new Trunk(store);
+        batch = new Batch(trunk);
         meta = new Meta(batch);
         runs = new Runs(batch, meta, nonce);
         isRestored = DiskState.isRestored(batch);

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.crosswalk.core.meaning.Plan;
@@ -24,6 +25,7 @@ import org.crosswalk.core.tracing.Explainer;
 import org.crosswalk.core.tracing.PremiseSearch;
 import org.crosswalk.core.tracing.ReceiptSearch;
 import org.crosswalk.engine.Conflicts;
+import org.crosswalk.engine.Coroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
@@ -49,10 +51,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
 public final class ThirdEngine implements Engine {
-    private record Submission(long request, @Nullable String id, List<Edit> edits) {}
-
-    private static final int EDITS_PER_TURN = 1_000;
-
     private final Plan plan;
     private final String definition;
     private final Identity identity;
@@ -60,21 +58,26 @@ public final class ThirdEngine implements Engine {
     private final Limits limits;
     private final BiFunction<Plan, Batch, Legacy> legacy;
     private final SplittableRandom nonces;
-    private final Deque<Submission> submissions = new ArrayDeque<>();
+    private final Submissions submissions;
     private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final Map<String, Long> connections = new TreeMap<>();
     private Core core;
     private boolean needsLife;
     private boolean isOffline;
     private boolean isBusy;
+
+    /** Rows have been written since the last turn. */
+    private boolean hasEntered;
+
     private long startMs = Long.MIN_VALUE;
 
+    /** It commits even a large transaction in one turn. */
     public ThirdEngine(Network network, Identity identity, Store store, Limits limits) {
-        this(network, identity, store, limits, (_, _) -> Legacy.NONE);
+        this(network, identity, store, limits, Coroutine::withoutPauses, (_, _) -> Legacy.NONE);
     }
 
     public ThirdEngine(
-            Network network, Identity identity, Store store, Limits limits, BiFunction<Plan, Batch, Legacy> legacy) {
+            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines, BiFunction<Plan, Batch, Legacy> legacy) {
         this.legacy = legacy;
         this.identity = identity;
         this.store = store;
@@ -82,6 +85,7 @@ public final class ThirdEngine implements Engine {
         plan = TakenEdition.planFor(network, identity, new Batch(store));
         definition = network.since().clock() + "-" + Long.toHexString(plan.atlas.numbers.fingerprint());
         nonces = new SplittableRandom(identity.nonce());
+        submissions = new Submissions(identity, nonces::nextLong, coroutines);
         Meta found = new Meta(new Batch(store));
         isOffline = found.isOffline;
         open(found.isRecovering
@@ -90,6 +94,7 @@ public final class ThirdEngine implements Engine {
     }
 
     private void open(boolean startsOver) {
+        submissions.cancel();
         if (startsOver) {
             Wipe.allDerived(store);
         }
@@ -166,6 +171,11 @@ public final class ThirdEngine implements Engine {
         mustSync |= readInputs(timeMs, wallMs);
         core.meta.isOffline = isOffline;
 
+        List<Ready.Answer> answers = new ArrayList<>();
+        if (!hasEntered) {
+            submissions.advanceLarge(core, answers);
+        }
+        hasEntered = false;
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
@@ -174,7 +184,11 @@ public final class ThirdEngine implements Engine {
             core.recovery.serveIfCaughtUp();
         }
         isBusy |= core.inbound.prepareSteps();
-        List<Ready.Answer> answers = commitSome();
+        submissions.commitSmall(core, answers);
+        if (!answers.isEmpty()) {
+            core.show();
+        }
+        isBusy |= core.holds.tryMore();
         isBusy |= core.steps.sweep();
 
         if (core.jobs.isEmpty()) {
@@ -187,7 +201,7 @@ public final class ThirdEngine implements Engine {
         mustSync |= core.delivery.flush(frames);
         core.save();
         List<Step> steps = core.steps.takeFresh();
-        isBusy |= hasWorked || mayCommit() || core.jobs.isDue();
+        isBusy |= hasWorked || submissions.isDue(core) || core.jobs.isDue();
         return new Ready(
                 mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
                 steps,
@@ -223,29 +237,6 @@ public final class ThirdEngine implements Engine {
         connections.forEach(core.delivery::connected);
     }
 
-    /** A large transaction has a turn to itself, so that the answers to those before it do not wait for it. */
-    private List<Ready.Answer> commitSome() {
-        List<Ready.Answer> answers = new ArrayList<>();
-        core.budget.renew();
-        int edits = 0;
-        while (mayCommit() && !core.budget.isSpent()) {
-            edits += submissions.element().edits.size() + 1;
-            if (edits > EDITS_PER_TURN && !answers.isEmpty()) {
-                break;
-            }
-            Submission next = submissions.remove();
-            answers.add(new Ready.Answer(
-                    next.request,
-                    !core.recovery.servesClients()
-                            ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
-                            : core.commits.commit(next.id, next.edits)));
-        }
-        if (!answers.isEmpty()) {
-            core.show();
-        }
-        return answers;
-    }
-
     private long wakeAtMs() {
         long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
         return core.meta.isRecovering ? wakeAtMs : Longs.min(wakeAtMs, core.gate.wakeAtMs(), core.recovery.wakeAtMs());
@@ -262,14 +253,9 @@ public final class ThirdEngine implements Engine {
         return true;
     }
 
-    /** A connected origin's commits wait for their window. */
-    private boolean mayCommit() {
-        return !submissions.isEmpty() && (!core.recovery.servesClients() || hasRoomForCommit());
-    }
-
     public boolean hasRoomForCommit() {
-        return core.delivery.outboxes.ownWeight() <= 2 * limits.unsealedRows();
-    }
+ return Submissions.hasRoom(core);
+ }
 
     public Plan plan() {
         return plan;
@@ -290,7 +276,9 @@ public final class ThirdEngine implements Engine {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        submissions.cancel();
+    }
 
     @Override
     public void took(long ms) {
@@ -305,6 +293,7 @@ public final class ThirdEngine implements Engine {
     /** Between turns: runs an own transaction that has been acknowledged already. Its stamp is after all that are logged. */
     public void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         core.commits.enter(stamp, changes, memo);
+        hasEntered = true;
     }
 
     /** For the serial check: each row's image as mappings read it, hidden kinds too. */

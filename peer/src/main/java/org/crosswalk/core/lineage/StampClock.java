@@ -31,19 +31,34 @@ public final class StampClock {
     }
 
     public Tau forTransaction(long wallMs) {
-        return from(earliest(wallMs));
+        return take(from(earliest(wallMs)));
+    }
+
+    /**
+     * A stamp that others are likely to stay before for so long. It is not used until {@link #useAhead}. A clock that is ahead already
+     * gets less of a lead, so that one large transaction after another does not drive it further and further.
+     */
+    public Tau ahead(long wallMs, long leadMs) {
+        long earliest = Math.max(earliest(wallMs + leadMs), meta.clock + leadMs * MICROS_OF_A_MS / 8);
+        return Tau.stamp(from(earliest), self);
+    }
+
+    /** No later stamp has been used. */
+    public void useAhead(Tau stamp) {
+        meta.clock = Math.max(meta.clock, stamp.clock());
+        meta.lastStamp = stamp;
     }
 
     /** For a wave that is made while the peer opens, and does not know the time of day yet. */
     public Tau forEdition() {
-        return from(meta.clock + 1);
+        return take(from(meta.clock + 1));
     }
 
-    private Tau from(long earliest) {
+    private long from(long earliest) {
         if (isRestored) {
-            return take(nextWith(earliest, USUAL_MICROS + (int) (meta.run % (REPAIR_MICRO - USUAL_MICROS))));
+            return nextWith(earliest, USUAL_MICROS + (int) (meta.run % (REPAIR_MICRO - USUAL_MICROS)));
         }
-        return take(earliest % MICROS_OF_A_MS < USUAL_MICROS ? earliest : nextWith(earliest, 0));
+        return earliest % MICROS_OF_A_MS < USUAL_MICROS ? earliest : nextWith(earliest, 0);
     }
 
     public Tau forRepair(long wallMs) {

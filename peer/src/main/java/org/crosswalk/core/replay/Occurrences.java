@@ -1,12 +1,13 @@
 package org.crosswalk.core.replay;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has ever happened to each kind of item, in a few stored bits. They spare most looks for what is not there. Two things can share a
@@ -19,16 +20,16 @@ final class Occurrences {
     private static final int MOVED = 3;
 
     private final Batch batch;
-    /** By kind of item, and by one of the numbers above. */
-    private final long[][] bits;
+    /** By kind of item, and by one of the numbers above. Each is read when it is first asked for, so that a branch depends on no others. */
+    private final @Nullable Long[][] bits;
 
     Occurrences(Plan plan, Batch batch) {
         this.batch = batch;
-        bits = plan.rels.stream()
-                .map(rel -> IntStream.rangeClosed(0, MOVED)
-                        .mapToLong(what -> batch.counter(counter(rel, what)))
-                        .toArray())
-                .toArray(long[][]::new);
+        bits = new Long[plan.rels.size()][MOVED + 1];
+    }
+
+    void forget() {
+        Arrays.setAll(bits, _ -> new Long[MOVED + 1]);
     }
 
     /** Whether a key with placeholders of the same kinds in the same places has been stored. */
@@ -80,13 +81,18 @@ final class Occurrences {
     }
 
     private boolean has(Rel rel, int what, int bit) {
-        return (bits[rel.index][what] >>> bit & 1) != 0;
+        Long all = bits[rel.index][what];
+        if (all == null) {
+            all = batch.counter(counter(rel, what));
+            bits[rel.index][what] = all;
+        }
+        return (all >>> bit & 1) != 0;
     }
 
     private void note(Rel rel, int what, int bit) {
         if (!has(rel, what, bit)) {
             bits[rel.index][what] = batch.count(counter(rel, what), 1L << bit);
-            batch.onUndo(() -> bits[rel.index][what] &= ~(1L << bit));
+            batch.onUndo(this::forget);
         }
     }
 

@@ -19,6 +19,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Applies changes to timelines, whatever their tau, and runs the rules within this peer to their end. It knows no waves and no holds. */
 public final class Replay {
@@ -52,7 +53,15 @@ public final class Replay {
 
     private long began;
 
+    /** For a branch: the replay whose serials it draws. */
+    private final @Nullable Replay trunk;
+
     public Replay(Plan plan, Batch batch, Limits limits) {
+        this(plan, batch, limits, null);
+    }
+
+    private Replay(Plan plan, Batch batch, Limits limits, @Nullable Replay trunk) {
+        this.trunk = trunk;
         this.plan = plan;
         rows = new Rows(plan, batch, limits);
         inputs = new Inputs(rows, batch);
@@ -71,7 +80,23 @@ public final class Replay {
     }
 
     public long nextSerial() {
-        return ++serial;
+        serial = trunk == null ? serial + 1 : trunk.nextSerial();
+        return serial;
+    }
+
+    /** One for work that lasts many turns, on a branch of the store. */
+    public Replay branch(Batch batch, Limits limits) {
+        Replay branch = new Replay(plan, batch, limits, this);
+        branch.rows.isUnsettled = rows.isUnsettled;
+        return branch;
+    }
+
+    /** After a branch's writes have been taken over. Returns the work that it has left, as this one's. */
+    public Firing takeOver(Firing left) {
+        rows.forgetAll();
+        Firing firing = new Firing(this, Side.REMOTE);
+        firing.absorb(left);
+        return firing;
     }
 
     /** Returns the work that is left: the rules that lead to other peers. */
@@ -85,12 +110,13 @@ public final class Replay {
             Map<Row, Integer> round = new LinkedHashMap<>();
             for (Change change : changes) {
                 Row row = rows.get(change.rel, plan.open(change.row));
+                if (round.putIfAbsent(row, change.edit) == null) {
+                    touched.add(row);
+                }
                 inputs.put(row, change, filing);
-                round.putIfAbsent(row, change.edit);
             }
             Firing local = new Firing(this, Side.LOCAL);
             round.forEach((row, edit) -> wake(row, edit, local, remote));
-            touched.addAll(round.keySet());
             Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
             changes = said.changes().getOrDefault(plan.self, List.of());
             changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;
@@ -181,7 +207,7 @@ public final class Replay {
         return slots;
     }
 
-    /** Takes back the last application, for an own transaction that is refused. The caller takes back the batch. */
+    /** Takes back the last application, or as much as there was of it. The caller takes back the batch. */
     public void undo() {
         touched.forEach(row -> row.undo(began));
         rows.forgetViews();

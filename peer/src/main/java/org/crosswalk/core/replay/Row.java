@@ -212,6 +212,8 @@ public final class Row {
         isShownKnown = false;
         shownState = null;
         lastReads = 0;
+        changedFrom = Tau.NEVER;
+        replaced = List.of();
         forget();
     }
 

@@ -111,6 +111,7 @@ public final class Rows {
     }
 
     public Row get(Rel rel, List<Value> key) {
+        batch.pace();
         Key id = entry(rel.byKey, key);
         Row row = cache.get(id);
         return row != null
@@ -123,6 +124,7 @@ public final class Rows {
     }
 
     private Row get(Key id, byte @Nullable [] record) {
+        batch.pace();
         Row row = cache.get(id);
         if (row != null) {
             return row;
@@ -329,9 +331,23 @@ public final class Rows {
         }
     }
 
+    /** Between turns, after a branch has written rows. */
+    void forgetAll() {
+        cache.clear();
+        found.clear();
+        cachedWeight = 0;
+        occurrences.forget();
+    }
+
+    /** How many rows are in the heap. */
+    public int inHand() {
+        return cache.size();
+    }
+
     /** Writes each changed row once. */
     public void flush() {
         for (Row row : dirty) {
+            batch.pace();
             row.events.removeIf(event -> event.died != 0 && !hiding.isPending(event.died));
             archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.upgrade;
 
+import java.util.function.Function;
+import org.crosswalk.engine.Coroutine;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -25,8 +27,8 @@ public final class Engines {
     private Engines() {}
 
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
-    public static Engine open(Network network, Identity identity, Store store, Limits limits) {
-        Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, Remains::new);
+    public static Engine open(Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
+        Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, coroutines, Remains::new);
         if (!Picture.isIn(store)) {
             return AliasEngine.around(core.get(), store);
         }

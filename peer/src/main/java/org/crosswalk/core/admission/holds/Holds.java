@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Holds {
     private static final int PAGE = 256;
 
+    /** Readers notice this one, so it is never tiny. */
+    private static final int LEAST_HOLDS_OF_A_STEP = 64;
+
     private final Plan plan;
     private final Batch batch;
     private final Meta meta;
@@ -39,6 +42,7 @@ public final class Holds {
     private final StepMaker stepMaker;
     private final Collisions collisions;
     private final LargeSteps largeSteps;
+    private final int holdsOfAStep;
 
     /** The step of the own transaction that is being tried on a branch. */
     private @Nullable PreparedStep ofBranch;
@@ -59,6 +63,7 @@ public final class Holds {
                 rows, visibility, checks.constraints(), checks.related(), standing, trial, strictOrder, checks::finder);
         stepMaker = new StepMaker(batch, meta, visibility, trial, steps);
         largeSteps = new LargeSteps(checks, steps, limits);
+        holdsOfAStep = Math.max(LEAST_HOLDS_OF_A_STEP, limits.rowsPerSlice());
         standing.onAdd(this::noteHold);
     }
 
@@ -110,7 +115,6 @@ public final class Holds {
         return largeSteps.prepare(wave, writes);
     }
 
-    /** The holds that it lifts show in a step of their own. */
     private void take(PreparedStep prepared, List<PendingWrite> writes) {
         largeSteps.dropAll();
         for (PendingWrite write : writes) {
@@ -118,14 +122,14 @@ public final class Holds {
             write.dropParts();
         }
         rows.forgetViews();
-        stepMaker.publish(writes, prepared);
+        prepared.holdsToTry().forEach(standing::disturb);
+        stepMaker.publish(writes, settleSome(List.of()), prepared);
+        checks.noteCollisions(prepared);
         trial.end();
         for (Key item : prepared.mayCollide()) {
             collisions.review(rows.get(item));
             rows.trim();
         }
-        prepared.holdsToTry().forEach(standing::disturb);
-        settle(List.of());
     }
 
     /** Tries an own transaction on a branch of the rows. One at a time, which is then shown or dropped. */
@@ -147,9 +151,10 @@ public final class Holds {
             Outcome.Refused refusal = checks.tryOwn(write);
             if (refusal == null) {
                 Batch branch = checks.rows().batch;
-                List<Step.Change> changes = new ArrayList<>();
-                prepared.addPlaceholders(StepMaker.addChanges(checks.trial(), changes));
-                prepared.draft().putAll(changes, branch::pace);
+                StepMaker.forEachChange(checks.trial(), (address, before, after) -> {
+                    branch.pace();
+                    prepared.append(address, before, after);
+                });
                 checks.noteCollisions(prepared);
                 checks.conclude(write.parts(branch), prepared);
             }
@@ -171,6 +176,11 @@ public final class Holds {
     /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
     public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
         return checks.tryOwn(write);
+    }
+
+    /** It has been broken off, at any point of its trial. */
+    public void dropOwn() {
+        trial.end();
     }
 
     public void showOwn(PendingWrite write) {
@@ -209,8 +219,24 @@ public final class Holds {
         rows.trim();
     }
 
+    /** One parent can lift any number of holds. Those beyond a step's worth stand until {@link #tryMore} comes to them. */
+    private Set<Tau> settleSome(List<PendingWrite> writes) {
+        trial.refresh();
+        standing.putOffAllBut(holdsOfAStep);
+        return settlement.settle(writes);
+    }
+
+    /** Tries some of the holds that a step has left for later, and returns whether there were any. */
+    public boolean tryMore() {
+        if (!standing.takeUp(holdsOfAStep)) {
+            return false;
+        }
+        settle(List.of());
+        return true;
+    }
+
     private void settle(List<PendingWrite> writes) {
-        stepMaker.publish(writes, settlement.settle(writes));
+        stepMaker.publish(writes, writes.isEmpty() ? settlement.settle(writes) : settleSome(writes));
         trial.rows().forEach(item -> collisions.review(item.row));
         largeSteps.noteOtherStep(trial.rows());
         trial.end();

@@ -182,10 +182,9 @@ final class LargeStep {
             checks.noteCollisions(prepared);
         });
         Map<Address, Value[]> known = byAddress(item -> item.before);
-        outlooks.forEach((address, outlook) -> draft(address, rowAt(address, known), outlook));
+        outlooks.forEach((address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
         checks.conclude(pieces, prepared);
         pieces.clear();
-        prepared.draft().save();
         rows.flush();
     }
 
@@ -232,11 +231,4 @@ final class LargeStep {
         return others.stream().map(key -> new Address(row.rel, key)).toList();
     }
 
-    private void draft(Address address, Value @Nullable [] shown, Outlook outlook) {
-        int more = StepMaker.placeholders(outlook.row) - StepMaker.placeholders(shown);
-        StepParts.Entry entry =
-                Arrays.equals(shown, outlook.row) ? null : new StepParts.Entry(address.changeTo(outlook.row), more);
-        prepared.draft().replace(address.rel(), address.key(), outlook.drafted, entry);
-        prepared.addPlaceholders(more - (outlook.drafted == null ? 0 : outlook.drafted.morePlaceholders()));
-    }
 }

@@ -1,5 +1,10 @@
 package org.crosswalk.core.admission.holds;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.crosswalk.value.Value;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.store.Encoder;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -35,7 +40,7 @@ final class PreparedStep {
         return changedParts.contains(new PartName(part.txn(), part.serial()));
     }
 
-    /** Those that it disturbs, and all that have been set since it was begun. They are tried again right after it. */
+    /** Those that it disturbs, and all that have been set since it was begun. They are tried again as it is taken. */
     Set<Tau> holdsToTry() {
         return holdsToTry;
     }
@@ -49,7 +54,28 @@ final class PreparedStep {
         return morePlaceholders;
     }
 
-    void addPlaceholders(long more) {
-        morePlaceholders += more;
+    /** In place of what the draft has there, the step takes an address from one row to another. Null is no row. */
+    void set(Address address, StepParts.@Nullable Entry drafted, Value @Nullable [] before, Value @Nullable [] after) {
+        replace(address, drafted, hash(before), StepMaker.placeholders(after) - StepMaker.placeholders(before), after);
+    }
+
+    /** The same after what the draft has there. */
+    void append(Address address, Value @Nullable [] before, Value @Nullable [] after) {
+        if (draft.get(address.rel(), address.key()) instanceof StepParts.Entry drafted) {
+            int more = drafted.morePlaceholders() + StepMaker.placeholders(after) - StepMaker.placeholders(before);
+            replace(address, drafted, drafted.hashBefore(), more, after);
+        } else {
+            set(address, null, before, after);
+        }
+    }
+
+    private void replace(Address address, StepParts.@Nullable Entry drafted, long hashBefore, int more, Value @Nullable [] after) {
+        StepParts.Entry entry = hash(after) == hashBefore ? null : new StepParts.Entry(address.changeTo(after), hashBefore, more);
+        draft.replace(address.rel(), address.key(), drafted, entry);
+        morePlaceholders += more - (drafted == null ? 0 : drafted.morePlaceholders());
+    }
+
+    private static long hash(Value @Nullable [] row) {
+        return row == null ? 0 : Rel.hash(new Encoder().tuple(Arrays.asList(row)).toBytes());
     }
 }

@@ -35,6 +35,10 @@ final class StandingHolds {
     private final Map<Integer, Tau> firstOfOrigin = new HashMap<>();
 
     private Set<Tau> disturbed = new LinkedHashSet<>();
+
+    /** Disturbed, but left for a later step. A start tries all holds again anyway. */
+    private final TreeSet<Tau> putOff = new TreeSet<>();
+
     private int count;
     private Consumer<Tau> onAdd = _ -> {};
 
@@ -166,6 +170,23 @@ final class StandingHolds {
         return taken;
     }
 
+    /** Only the oldest stay disturbed. */
+    void putOffAllBut(int most) {
+        if (disturbed.size() > most) {
+            List<Tau> all = takeDisturbed().stream().sorted().toList();
+            disturbed.addAll(all.subList(0, most));
+            putOff.addAll(all.subList(most, all.size()));
+        }
+    }
+
+    /** Disturbs the oldest of those that were put off, and returns whether there were any. */
+    boolean takeUp(int most) {
+        while (disturbed.size() < most && !putOff.isEmpty()) {
+            disturbed.add(putOff.removeFirst());
+        }
+        return isDisturbed();
+    }
+
     /** Removes the disturbed holds, and all that they disturb in turn, and returns them. They still hide their events. */
     List<Tau> removeDisturbed() {
         List<Tau> removed = new ArrayList<>();
@@ -187,6 +208,7 @@ final class StandingHolds {
 
     private void remove(Tau writer, Footprint footprint) {
         batch.delete(key(writer));
+        putOff.remove(writer);
         forEachEntry(writer, footprint, batch::delete);
         if (firstOfOrigin.remove(writer.origin(), writer)) {
             batch.scan(prefix(HOLDS), key(writer), (key, _) -> {

@@ -42,33 +42,41 @@ final class StepMaker {
     }
 
     void publish(List<PendingWrite> writes, Collection<Tau> lifted) {
-        SortedSet<Tau> named = new TreeSet<>();
-        writes.forEach(write -> name(write, writes, trial::hasChanged, named));
-        for (Tau writer : lifted) {
-            if (trial.parts(writer).stream().anyMatch(trial::hasChanged)) {
-                named.add(writer.txn());
-            }
-        }
+        SortedSet<Tau> named = names(writes, lifted, trial::hasChanged);
         List<Step.Change> changes = new ArrayList<>();
-        meta.placeholders += addChanges(trial, changes);
+        forEachChange(trial, (address, before, after) -> {
+            changes.add(address.changeTo(after));
+            meta.placeholders += placeholders(after) - placeholders(before);
+        });
         if (isStep(named, changes.size())) {
             steps.add(named, changes);
         }
     }
 
-    /** The same for changes that were worked out beforehand. */
-    void publish(List<PendingWrite> writes, PreparedStep prepared) {
-        SortedSet<Tau> named = new TreeSet<>();
-        for (PendingWrite write : writes) {
-            name(write, writes, prepared::hasChanged, named);
-            write.dropParts();
-        }
+    /** The same if the trial has begun where a prepared step ends. */
+    void publish(List<PendingWrite> writes, Collection<Tau> lifted, PreparedStep prepared) {
+        SortedSet<Tau> named = names(writes, lifted, part -> prepared.hasChanged(part) || trial.hasChanged(part));
+        forEachChange(trial, prepared::append);
         meta.placeholders += prepared.morePlaceholders();
         if (isStep(named, prepared.draft().size())) {
             steps.add(named, prepared.draft());
         } else {
             prepared.draft().discard();
         }
+    }
+
+    private SortedSet<Tau> names(List<PendingWrite> writes, Collection<Tau> lifted, Predicate<Part> hasChanged) {
+        SortedSet<Tau> named = new TreeSet<>();
+        for (PendingWrite write : writes) {
+            name(write, writes, hasChanged, named);
+            write.dropParts();
+        }
+        for (Tau writer : lifted) {
+            if (trial.parts(writer).stream().anyMatch(trial::hasChanged)) {
+                named.add(writer.txn());
+            }
+        }
+        return named;
     }
 
     private boolean isStep(Set<Tau> named, long changes) {
@@ -100,8 +108,11 @@ final class StepMaker {
         }
     }
 
-    /** Returns how many more placeholders show with them. */
-    static long addChanges(Trial trial, List<Step.Change> changes) {
+    interface ChangeVisitor {
+        void visit(Address address, Value @Nullable [] before, Value @Nullable [] after);
+    }
+
+    static void forEachChange(Trial trial, ChangeVisitor visitor) {
         Map<Address, Value @Nullable []> before = new HashMap<>();
         Map<Address, Value @Nullable []> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
@@ -114,15 +125,11 @@ final class StepMaker {
                 after.put(Address.of(item.row.rel, values), values);
             }
         }
-        long placeholders = 0;
-        for (Map.Entry<Address, Value @Nullable []> now : after.entrySet()) {
-            Value[] was = before.get(now.getKey());
-            if (!Arrays.equals(was, now.getValue())) {
-                changes.add(now.getKey().changeTo(now.getValue()));
-                placeholders += placeholders(now.getValue()) - placeholders(was);
+        after.forEach((address, now) -> {
+            if (!Arrays.equals(before.get(address), now)) {
+                visitor.visit(address, before.get(address), now);
             }
-        }
-        return placeholders;
+        });
     }
 
     static int placeholders(Value @Nullable [] row) {

@@ -48,12 +48,17 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     private long roundBegan;
 
     public Arrival(Gate gate, Replay replay, Tau wave, Kind kind, int via) {
+        this(gate, gate.visibility(), replay, wave, kind, via);
+    }
+
+    /** The replay and the visibility may be those of a branch. */
+    public Arrival(Gate gate, Visibility visibility, Replay replay, Tau wave, Kind kind, int via) {
         this.gate = gate;
         this.replay = replay;
         this.wave = wave;
         this.kind = kind;
         this.via = via;
-        visibility = gate.visibility();
+        this.visibility = visibility;
     }
 
     /** Each round of the rules within this peer has new serials. */

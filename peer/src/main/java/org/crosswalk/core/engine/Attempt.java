@@ -1,0 +1,74 @@
+package org.crosswalk.core.engine;
+
+import java.util.Objects;
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Function;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.admission.waiting.Gate;
+import org.crosswalk.core.edit.Editor;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Replay;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.request.IdMaker;
+import org.crosswalk.request.Intake;
+import org.crosswalk.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an own transaction up to where only its constraints could still refuse it, on the peer's rows or on a branch of them. */
+final class Attempt {
+    private final Tau stamp;
+    private final Replay replay;
+    private final Editor editor;
+    private final Arrival arrival;
+
+    /** What has come of it. */
+    record Result(Tau stamp, Intake.Accepted request, List<Change> changes, Arrival arrival, Firing firing) {}
+
+    private @Nullable Result result;
+    private boolean hasApplied;
+
+    Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
+        this.stamp = stamp;
+        this.replay = replay;
+        editor = new Editor(core.plan, replay.rows, visibility, constraints);
+        arrival = new Arrival(core.gate, visibility, replay, stamp, Arrival.Kind.OWN, 0);
+    }
+
+    /** Returns null if it is to be committed. */
+    Outcome.@Nullable Refused run(
+            Submission submission, IdMaker ids, Function<PendingWrite, Outcome.@Nullable Refused> constraints) {
+        Intake intake = Intake.of(submission.id(), submission.edits(), editor, editor, ids, replay.rows.batch);
+        if (!(intake instanceof Intake.Accepted accepted)) {
+            return ((Intake.Refused) intake).refusal();
+        }
+        List<Change> changes;
+        try {
+            accepted.forEachChange(editor, editor::run);
+            changes = editor.changes(stamp, accepted.expects());
+        } catch (Editor.Refusal refusal) {
+            return refusal.outcome;
+        }
+        hasApplied = true;
+        result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));
+        Outcome.Refused unseen = editor.checkThatAllShows();
+        return unseen != null ? unseen : constraints.apply(arrival.main());
+    }
+
+    Result result() {
+        return requireNonNull(result);
+    }
+
+    /** Takes back what it has done in the heap, however far it got. The caller takes back the batch. */
+    void undo(Gate gate) {
+        if (hasApplied) {
+            gate.drop(arrival);
+            replay.undo();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package org.crosswalk.core.engine;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.crosswalk.engine.Coroutine;
+import org.crosswalk.engine.Identity;
+import org.crosswalk.engine.Ready;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.request.IdMaker;
+import org.jspecify.annotations.Nullable;
+
+/** The own transactions that are still to be answered. Large ones run one at a time, and small ones pass them. */
+final class Submissions {
+    private static final int EDITS_PER_TURN = 1_000;
+
+    /** A large one that others keep outdating is then done in one turn. */
+    private static final int MOST_TRIES = 4;
+
+    /** Generously: for how many rows a large one's stamp is drawn a millisecond ahead. */
+    private static final int ROWS_PER_MS = 4;
+
+    private static final long LONGEST_LEAD_MS = 60_000;
+
+    private final Identity identity;
+    private final LongSupplier nonces;
+    private final Function<Runnable, Coroutine> coroutines;
+    private final Deque<Submission> small = new ArrayDeque<>();
+    private final Deque<Submission> large = new ArrayDeque<>();
+
+    // Of the first large one.
+    private @Nullable LargeCommit running;
+    private int tries;
+    private long leadMs;
+
+    Submissions(Identity identity, LongSupplier nonces, Function<Runnable, Coroutine> coroutines) {
+        this.identity = identity;
+        this.nonces = nonces;
+        this.coroutines = coroutines;
+    }
+
+    void add(Submission submission) {
+        small.add(submission);
+    }
+
+    boolean isEmpty() {
+        return small.isEmpty() && large.isEmpty();
+    }
+
+    boolean isDue(Core core) {
+        return running != null || (!isEmpty() && hasRoom(core));
+    }
+
+    /** A connected origin's commits wait for their window. */
+    static boolean hasRoom(Core core) {
+        return !core.recovery.servesClients() || core.delivery.outboxes.ownWeight() <= 2 * core.limits.unsealedRows();
+    }
+
+    /** Commits a turn's worth, and sets the large ones aside. */
+    void commitSmall(Core core, List<Ready.Answer> answers) {
+        core.budget.renew();
+        int edits = 0;
+        while (!small.isEmpty() && hasRoom(core) && !core.budget.isSpent() && edits < EDITS_PER_TURN) {
+            Submission next = small.remove();
+            Outcome outcome = knownAnswer(core, next);
+            if (outcome == null && next.edits().size() < core.limits.rowsOfLargeCommit()) {
+                outcome = core.commits.commit(next);
+                edits += outcome == null ? EDITS_PER_TURN : next.edits().size() + 1;
+            }
+            if (outcome == null) {
+                large.add(next);
+            } else {
+                answers.add(new Ready.Answer(next.request(), outcome));
+            }
+        }
+    }
+
+    private @Nullable Outcome knownAnswer(Core core, Submission submission) {
+        return !core.recovery.servesClients()
+                ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
+                : core.commits.answerTo(submission.id(), submission.edits());
+    }
+
+    /** Does a slice of the first large one. It reads the store, so the turn must not have written a row yet. */
+    void advanceLarge(Core core, List<Ready.Answer> answers) {
+        if (large.isEmpty() || (running == null && !hasRoom(core))) {
+            return;
+        }
+        Outcome outcome = knownAnswer(core, large.element());
+        if (outcome == null) {
+            outcome = advance(running != null ? running : begin(core, large.element()));
+        }
+        if (outcome != null) {
+            cancel();
+            answers.add(new Ready.Answer(large.remove().request(), outcome));
+        }
+    }
+
+    private LargeCommit begin(Core core, Submission first) {
+        if (tries++ == 0) {
+            int edits = first.edits().size();
+            leadMs = (edits < core.limits.rowsOfLargeCommit() ? core.limits.rowsOfLargeStep() : edits) / ROWS_PER_MS;
+        }
+        IdMaker ids = new IdMaker(core.idBlocks, identity.peerKey(), nonces.getAsLong());
+        boolean isLast = tries == MOST_TRIES;
+        return new LargeCommit(core, first, isLast ? 0 : leadMs, ids, isLast ? Coroutine::withoutPauses : coroutines);
+    }
+
+    private @Nullable Outcome advance(LargeCommit commit) {
+        running = commit;
+        if (!commit.advance()) {
+            return null;
+        }
+        running = null;
+        if (!commit.isOutdated()) {
+            return commit.finish();
+        }
+        leadMs = commit.isOvertaken() ? Math.clamp(8 * leadMs, 8, LONGEST_LEAD_MS) : leadMs;
+        commit.drop();
+        return null;
+    }
+
+    /** Drops what has been done of a large one. */
+    void cancel() {
+        if (running != null) {
+            running.drop();
+        }
+        running = null;
+        tries = 0;
+    }
+}
