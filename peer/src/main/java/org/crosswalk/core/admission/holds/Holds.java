@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;

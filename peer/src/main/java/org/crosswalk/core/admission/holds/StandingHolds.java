@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
