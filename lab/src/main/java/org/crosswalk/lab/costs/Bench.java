@@ -15,7 +15,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.lab.costs.Costs.Count;
@@ -76,8 +78,10 @@ public final class Bench {
         wakeAtMs.keySet().retainAll(next.peers().keySet());
         for (String name : names) {
             Identity identity = new Identity(name, networkKey, peerKeys.apply(name), false, 1 + lastNumber);
-
-            engines.put(name, new ThirdEngine(network, identity, store(name), Limits.USUAL));
+            engines.put(
+                    name,
+                    new ThirdEngine(
+                            network, identity, store(name), Limits.USUAL, ThreadCoroutine::new, (_, _) -> Legacy.NONE));
             costs.add(Count.CLAIMS, engine(name).claimsSent());
             wake(name);
         }

@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
-import org.crosswalk.store.Space;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 

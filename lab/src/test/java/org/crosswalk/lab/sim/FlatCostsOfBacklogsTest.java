@@ -11,7 +11,6 @@ import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North enters grades offline, and corrects them twice. South gathers their one course, and sends the exams back. */
 class FlatCostsOfBacklogsTest {
@@ -46,7 +45,6 @@ class FlatCostsOfBacklogsTest {
 
     @Test
     @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    @ExpectedToFail("a shared parent still grows with the exams that are under way")
     void aCorrectionCostsTheSameHoweverManyExamsOfItsCourseAreUnderWay() {
         assertThat(bytesWrittenAtSouth(4 * FEW)).isLessThan(2 * 4 * bytesWrittenAtSouth(FEW));
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -20,7 +21,6 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Space;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * south and to a laptop, and its courses reach south by way of east.
  */
 class LargeStepsTest implements Observer {
-    private static final Limits SMALL = new Limits(100, 16_384, 25);
+    private static final Limits SMALL = new Limits(100, 16_384, 8);
     private static final int SHEETS = 200;
     private static final int SHEET = 10;
     private static final int EXAMS = SHEETS * SHEET;
@@ -87,7 +87,7 @@ class LargeStepsTest implements Observer {
     void aPeerThatFailsInTheMiddleOfSuchAStepFinishesIt(boolean losesPower) {
         enterWhileEastIsAway(List.of());
         Host south = cluster.host("south");
-        south.disk().failAfterWritesTo(Space.STEP_PART, 5);
+        south.disk().failAfterWritesTo(Space.STEP_PART, 1);
         cluster.host("east").setOffline(false);
         assertThat(cluster.runUntil(() -> !south.isUp(), 60_000)).isTrue();
         if (losesPower) {
@@ -155,8 +155,8 @@ class LargeStepsTest implements Observer {
         assertThat(cluster.host("west").tables().rows("handout").values())
                 .hasSize(300)
                 .allMatch(row -> row.get(1).equals(value(syllabus)));
-        assertThat(cluster.host("north").disk().largestWrite()).isLessThan(20 * syllabus.length());
-        assertThat(cluster.host("west").disk().largestWrite()).isLessThan(20 * syllabus.length());
+        assertThat(cluster.host("north").disk().largestWrite()).isLessThan(20L * syllabus.length());
+        assertThat(cluster.host("west").disk().largestWrite()).isLessThan(20L * syllabus.length());
     }
 
     @Test
@@ -170,7 +170,7 @@ class LargeStepsTest implements Observer {
         assertThat(published.get("west"))
                 .extracting(step -> step.changes().size())
                 .containsExactly(99, 301);
-        assertThat(cluster.host("north").disk().largestWrite()).isLessThan(50 * syllabus.length());
+        assertThat(cluster.host("north").disk().largestWrite()).isLessThan(50L * syllabus.length());
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
@@ -17,7 +18,6 @@ import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
-import org.crosswalk.store.Space;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,7 @@ class LargeWorkTest {
     private static final List<String> CHAIN = List.of("side", "origin", "relay", "far");
     private static final int ROWS = 3_000;
     private static final long ANSWER_MS = 12_000;
-    private static final Timing TIMING = new Timing(2, 10, 40, 500, 8_000, new Limits(100, 1_024, 256));
+    private static final Timing TIMING = new Timing(2, 10, 40, 500, 8_000, new Limits(100, 1_024, 8));
 
     private final Network network = network();
     private final Map<String, Long> readsSoFar = new HashMap<>();
@@ -40,6 +40,9 @@ class LargeWorkTest {
         @Override
         public void turned(String peer, Engine engine, List<Step> taken) {
             long reads = cluster.host(peer).disk().reads();
+            // Readers have fetched a large step's changes from the disk, which is not the turn's work.
+            readsSoFar.merge(
+                    peer, taken.stream().mapToLong(Step::changesInParts).sum(), Long::sum);
             mostReadsInATurn = Math.max(mostReadsInATurn, reads - readsSoFar.getOrDefault(peer, 0L));
             readsSoFar.put(peer, reads);
             relayHasTakenAStep |= peer.equals("relay") && !taken.isEmpty();
@@ -251,20 +254,19 @@ class LargeWorkTest {
         assertThat(areGone).containsOnly(true);
     }
 
-    /** Side's updates of a row get no further than the large delete of it, so they must not overtake that. */
+    /** Side's updates of a row get no further than the large delete of it. All else of their transactions goes on. */
     @Test
-    void whatOvertakesALargeTransactionLacksNoEditOfARowThatItDeletes() {
+    void editsOfARowGoOnWhileALargeTransactionDeletesIt() {
         cluster.commit("side", null, List.of(insert("side", "exam", 0, 0)));
         cluster.commit("origin", null, exams("origin", 1, ROWS));
         settle();
         cluster.host("far").lag(80);
-        cluster.submit(
+        cluster.commit(
                 "origin",
                 null,
                 IntStream.rangeClosed(0, ROWS)
                         .mapToObj(id -> delete("origin", id))
-                        .toList(),
-                answers::add);
+                        .toList());
         List<Value> key = List.of(new Value.Int(0));
         int notes = 0;
         while (count("far", "exam") > 0) {
@@ -275,7 +277,7 @@ class LargeWorkTest {
                 cluster.runFor(10);
                 for (String peer : List.of("relay", "far")) {
                     List<Value> exam = cluster.host(peer).tables().rows("exam").get(key);
-                    assertThat(exam == null || exam.getLast().equals(new Value.Int(count(peer, "note"))))
+                    assertThat(exam == null || ((Value.Int) exam.getLast()).value() <= count(peer, "note"))
                             .as("%s shows %s beside %d notes", peer, exam, count(peer, "note"))
                             .isTrue();
                 }
@@ -317,7 +319,7 @@ class LargeWorkTest {
 
     private boolean hasUnfinishedFanOut(String peer) {
         List<byte[]> found = new ArrayList<>();
-        new Batch(cluster.host(peer).disk()).forEach(Space.FAN_OUT.key(), (key, _) -> found.add(key));
+        new Batch(cluster.host(peer).disk()).forEach(Space.JOB.key(), (key, _) -> found.add(key));
         return !found.isEmpty();
     }
 

@@ -11,7 +11,6 @@ import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Outcome;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thesis of 2 MB is saved again and again. */
 class LongHistoryTest {
@@ -27,7 +26,6 @@ class LongHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("a delete counts all former values of its row against the limit of a transaction")
     void aRowIsDeletedAfter240MegabytesOfVersions() {
         assertThat(deleteAfter(120)).isInstanceOf(Outcome.Committed.class);
     }

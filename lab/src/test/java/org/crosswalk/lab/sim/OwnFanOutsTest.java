@@ -67,11 +67,10 @@ class OwnFanOutsTest {
         setSyllabus("north", syllabus);
 
         assertThatHandoutsHave(syllabus);
-        assertThat(cluster.host("south").disk().largestWrite()).isLessThan(EXAMS / 2 * syllabus.length());
+        assertThat(cluster.host("south").disk().largestWrite()).isLessThan(EXAMS / 2L * syllabus.length());
     }
 
     @Test
-    @ExpectedToFail("the rows of all placeholders that one message binds are moved in one write")
     void aNeighboursIdsReplacePlaceholdersInPieces() {
         for (int first = 0; first < 4_000; first += 100) {
             cluster.commit("north", null, inserts("exam", first, 100, id -> id % 20));

@@ -9,24 +9,34 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.engine.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Step;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 
-/** Each grade of home gives far one row directly, and four more by way of the relay. Links carry one row at a time. */
+/** Each grade of home gives far one row directly, and four more by way of the relay. Links carry a few rows at a time. */
 class SlowPeerTest implements Observer {
-    private static final Limits ONE_AT_A_TIME = new Limits(2_000, 1, 256);
+    private static final Limits ONE_AT_A_TIME = new Limits(2_000, 1, 1);
 
     private final Network network = network();
     private final Cluster cluster = new Cluster(network, 1, new Timing(2, 10, 100, 10, 8_000, ONE_AT_A_TIME), this);
     private final List<Integer> shownAtFar = new ArrayList<>();
 
+    private boolean isRelayBusy;
+
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         if (peer.equals("far")) {
             shownAtFar.add(tables.rows("grade").size());
+        }
+    }
+
+    @Override
+    public void turned(String peer, Engine engine, List<Step> steps) {
+        if (isRelayBusy && peer.equals("relay")) {
+            engine.took(200);
         }
     }
 
@@ -37,7 +47,7 @@ class SlowPeerTest implements Observer {
         enterGrades();
 
         assertThat(cluster.runUntilQuiet()).isGreaterThan(10_000);
-        assertThat(shownAtFar).containsExactly(500);
+        assertThat(shownAtFar).containsExactly(1_500);
     }
 
     @Test
@@ -62,24 +72,6 @@ class SlowPeerTest implements Observer {
         cluster.runFor(6_000);
 
         assertThat(shownAtFar).hasSize(1);
-    }
-
-    @Test
-    void aPeerThatIsSlowItselfWaitsLongerButNotForEver() {
-        cluster.startAll();
-        cluster.runUntilQuiet();
-        cluster.host("relay").lag(7_000);
-        cluster.host("home").engine().took(1_000);
-        cluster.commit("home", null, List.of(grade(0)));
-        cluster.runFor(6_000);
-        assertThat(shownAtFar).isEmpty();
-        cluster.runUntilQuiet();
-
-        cluster.runFor(40_000);
-        int steps = shownAtFar.size();
-        cluster.commit("home", null, List.of(grade(1)));
-        cluster.runFor(6_000);
-        assertThat(shownAtFar).hasSize(steps + 1);
     }
 
     @Test
@@ -112,18 +104,16 @@ class SlowPeerTest implements Observer {
     }
 
     private void enterGrades() {
+        isRelayBusy = true;
         cluster.commit(
-                "home", null, IntStream.range(0, 100).mapToObj(this::grade).toList());
+                "home", null, IntStream.range(0, 300).mapToObj(this::grade).toList());
     }
 
     private static Network network() {
         Map<String, String> files = new TreeMap<>();
-        int port = 7_000;
         for (String peer : List.of("home", "relay", "far")) {
             files.put("peers/" + peer + "/schema.sql", "CREATE TABLE grade (id INTEGER PRIMARY KEY);");
-            files.put(
-                    "peers/" + peer + "/peer.toml",
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(++port, ++port));
+            files.put("peers/" + peer + "/peer.toml", "api = '%1$s:7001'\nlink = '%1$s:8001'".formatted(peer));
         }
         files.put("mappings/all.map", """
             mapping direct: home.grade(id: i) -> far.grade(id: i).

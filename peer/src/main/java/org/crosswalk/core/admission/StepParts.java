@@ -157,7 +157,9 @@ public final class StepParts {
             if (entry != null) {
                 aside.put(
                         entryKey(rel, shownKey),
-                        codec.write(List.of(entry.change), new Encoder()).fixed64(entry.hashBefore).signed(entry.morePlaceholders));
+                        codec.write(List.of(entry.change), new Encoder())
+                                .fixed64(entry.hashBefore)
+                                .signed(entry.morePlaceholders));
             } else if (old != null) {
                 aside.delete(entryKey(rel, shownKey));
             }

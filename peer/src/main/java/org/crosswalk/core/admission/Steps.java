@@ -58,8 +58,8 @@ public final class Steps {
                 meta.lastStep + 1, transactions.stream().map(plan::name).toList(), changes);
         if (step.weight() > MOST_WEIGHT) {
             StepParts.Draft draft = newDraft();
-            changes.forEach(change ->
-                    draft.replace(plan.rel(change.table().name()), change.key(), null, new StepParts.Entry(change, 0, 0)));
+            changes.forEach(change -> draft.replace(
+                    plan.rel(change.table().name()), change.key(), null, new StepParts.Entry(change, 0, 0)));
             add(transactions, draft);
         } else {
             Encoder out = new Encoder(32 + 64 * changes.size());

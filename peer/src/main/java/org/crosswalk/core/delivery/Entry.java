@@ -22,6 +22,9 @@ final class Entry {
     /** It has been sent on this connection, and not answered. */
     boolean isInWindow;
 
+    /** If it was sent as part of a backlog, and is not answered. */
+    BacklogPace.@Nullable Departure departure;
+
     /** Until it is sent, to spare a read of the disk. */
     byte @Nullable [] body;
 

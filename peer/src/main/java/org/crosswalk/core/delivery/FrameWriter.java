@@ -65,7 +65,7 @@ final class FrameWriter {
                 && (!link.isBehind()
                         || link.isRecovering
                         || (!link.paced.isEmpty() && link.paced.getLast().seq() > link.window.sent())
-                        || link.window.unanswered() <= backlogWindow() + link.leeway);
+                        || link.window.unanswered() <= link.pace.changes(backlogWindow()) + link.leeway);
     }
 
     /** Returns whether it could go. */
@@ -89,6 +89,7 @@ final class FrameWriter {
         }
         link.window.add(entry, body.length);
         entry.body = null;
+        entry.departure = link.isBehind() ? link.pace.depart(nowMs) : null;
         return true;
     }
 

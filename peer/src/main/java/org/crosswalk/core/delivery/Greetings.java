@@ -102,6 +102,7 @@ final class Greetings {
         if (!link.isGreeted) {
             link.window.restartAfter(taken);
             link.flow.restart();
+            link.pace.restart();
             link.isGreeted = true;
             outboxes.answerAgain(link);
             pages.words.tellAll(link);

@@ -95,6 +95,7 @@ public final class Link implements Neighbour {
 
     final Presence presence;
     final Window window = new Window();
+    final BacklogPace pace = new BacklogPace();
     final Flow flow = new Flow();
     final Deque<Incoming> inbox = new ArrayDeque<>();
     long connection = NO_CONNECTION;

@@ -153,6 +153,7 @@ public final class Outboxes {
         Entry entry = trees.append(
                 link, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
         mustSync = true;
+        link.pace.noteQueued(entry.weight);
         if (entry.cause != null && entry.cause.from == null && !isLaptop && !entry.isRepair) {
             answers.addRiders(entry, wave, changes);
         }
@@ -301,6 +302,10 @@ public final class Outboxes {
             return;
         }
         link.window.answered(entry);
+        if (entry.departure != null) {
+            link.pace.answered(entry.departure, clockMs.getAsLong());
+            entry.departure = null;
+        }
         entry.notices = notices;
         if (entry.cause != null && entry.isOpen) {
             answers.review(entry.cause);

@@ -14,10 +14,14 @@ final class Copy {
     private static final int MOST_UNCONFIRMED = 2_000;
     private static final int MOST_UNCONFIRMED_BYTES = 1 << 20;
 
+    /** On a new connection, which on a poor line may not last for a large frame. The window grows by what is confirmed. */
+    private static final int FIRST_WINDOW_BYTES = 8 << 10;
+
     private record Sent(Tau stamp, int bytes, long atMs) {}
 
     private final Deque<Sent> unconfirmed = new ArrayDeque<>(2);
     private int unconfirmedBytes;
+    private int windowBytes = FIRST_WINDOW_BYTES;
     private Tau kept = Tau.NONE;
     private Tau sent = Tau.NONE;
     private boolean isRefilling;
@@ -77,7 +81,7 @@ final class Copy {
     }
 
     private boolean hasRoom() {
-        return unconfirmed.size() < MOST_UNCONFIRMED && unconfirmedBytes < MOST_UNCONFIRMED_BYTES;
+        return unconfirmed.size() < MOST_UNCONFIRMED && unconfirmedBytes < windowBytes;
     }
 
     /** Tells of each entry that is newly confirmed. */
@@ -85,6 +89,7 @@ final class Copy {
         while (!unconfirmed.isEmpty() && unconfirmed.element().stamp.isAtMost(upTo)) {
             Sent first = unconfirmed.remove();
             unconfirmedBytes -= first.bytes;
+            windowBytes = Math.min(MOST_UNCONFIRMED_BYTES, windowBytes + first.bytes);
             kept = first.stamp;
             each.accept(kept);
         }
@@ -94,5 +99,6 @@ final class Copy {
         sent = kept;
         unconfirmed.clear();
         unconfirmedBytes = 0;
+        windowBytes = FIRST_WINDOW_BYTES;
     }
 }

@@ -1,6 +1,5 @@
 package org.crosswalk.core.engine;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;

@@ -77,7 +77,12 @@ public final class ThirdEngine implements Engine {
     }
 
     public ThirdEngine(
-            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines, BiFunction<Plan, Batch, Legacy> legacy) {
+            Network network,
+            Identity identity,
+            Store store,
+            Limits limits,
+            Function<Runnable, Coroutine> coroutines,
+            BiFunction<Plan, Batch, Legacy> legacy) {
         this.legacy = legacy;
         this.identity = identity;
         this.store = store;
@@ -169,13 +174,19 @@ public final class ThirdEngine implements Engine {
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
         mustSync |= readInputs(timeMs, wallMs);
-        core.meta.isOffline = isOffline;
 
         List<Ready.Answer> answers = new ArrayList<>();
         if (!hasEntered) {
             submissions.advanceLarge(core, answers);
         }
         hasEntered = false;
+        // The last turn of a large commit is long enough.
+        isBusy = !answers.isEmpty() || core.inbound.work();
+        if (answers.isEmpty() && core.recovery.mustStartOver()) {
+            mustSync = true;
+            startOver(timeMs, wallMs);
+        }
+        core.meta.isOffline = isOffline;
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
@@ -210,7 +221,7 @@ public final class ThirdEngine implements Engine {
                 nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - timeMs, 0, 60_000)));
     }
 
-    /** Takes frames and messages. Returns whether it has found itself to be an old copy, and started over. */
+    /** Takes frames. Returns whether it has found itself to be an old copy, and started over. */
     private boolean readInputs(long timeMs, long wallMs) {
         boolean hasStartedOver = false;
         while (!inputs.isEmpty()) {
@@ -219,11 +230,6 @@ public final class ThirdEngine implements Engine {
                 hasStartedOver = true;
                 startOver(timeMs, wallMs);
             }
-        }
-        isBusy = core.inbound.work();
-        if (core.recovery.mustStartOver()) {
-            hasStartedOver = true;
-            startOver(timeMs, wallMs);
         }
         return hasStartedOver;
     }
@@ -254,8 +260,8 @@ public final class ThirdEngine implements Engine {
     }
 
     public boolean hasRoomForCommit() {
- return Submissions.hasRoom(core);
- }
+        return Submissions.hasRoom(core);
+    }
 
     public Plan plan() {
         return plan;

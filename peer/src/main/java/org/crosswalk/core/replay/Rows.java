@@ -27,7 +27,9 @@ public final class Rows {
         boolean isPending(long serial);
 
         /** Whether readers' rows are being worked out with this serial, although it is still pending. */
-        boolean isPreviewed(long serial);
+        default boolean isPreviewed(long serial) {
+            return false;
+        }
 
         boolean shows(Event event);
     }

@@ -1,9 +1,8 @@
 package org.crosswalk.core.upgrade;
 
-import java.util.function.Function;
-import org.crosswalk.engine.Coroutine;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosswalk.core.aliases.AliasEngine;
 import org.crosswalk.core.engine.ThirdEngine;
@@ -15,6 +14,7 @@ import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.engine.Coroutine;
 import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Identity;
 import org.crosswalk.network.Network;
@@ -27,7 +27,8 @@ public final class Engines {
     private Engines() {}
 
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
-    public static Engine open(Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
+    public static Engine open(
+            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
         Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, coroutines, Remains::new);
         if (!Picture.isIn(store)) {
             return AliasEngine.around(core.get(), store);

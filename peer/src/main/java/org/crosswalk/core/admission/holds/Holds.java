@@ -1,8 +1,8 @@
 package org.crosswalk.core.admission.holds;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Part;
@@ -18,7 +18,6 @@ import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;

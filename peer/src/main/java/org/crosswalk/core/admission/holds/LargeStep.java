@@ -182,7 +182,8 @@ final class LargeStep {
             checks.noteCollisions(prepared);
         });
         Map<Address, Value[]> known = byAddress(item -> item.before);
-        outlooks.forEach((address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
+        outlooks.forEach(
+                (address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
         checks.conclude(pieces, prepared);
         pieces.clear();
         rows.flush();
@@ -230,5 +231,4 @@ final class LargeStep {
         others.add(row.key);
         return others.stream().map(key -> new Address(row.rel, key)).toList();
     }
-
 }

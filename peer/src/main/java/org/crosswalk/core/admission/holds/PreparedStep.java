@@ -1,18 +1,18 @@
 package org.crosswalk.core.admission.holds;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import org.crosswalk.value.Value;
-import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.store.Encoder;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.StepParts;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
+import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A step that has been worked out under the present holds, and found to have no fault. Taking it reads next to no row. */
 final class PreparedStep {
@@ -69,13 +69,17 @@ final class PreparedStep {
         }
     }
 
-    private void replace(Address address, StepParts.@Nullable Entry drafted, long hashBefore, int more, Value @Nullable [] after) {
-        StepParts.Entry entry = hash(after) == hashBefore ? null : new StepParts.Entry(address.changeTo(after), hashBefore, more);
+    private void replace(
+            Address address, StepParts.@Nullable Entry drafted, long hashBefore, int more, Value @Nullable [] after) {
+        StepParts.Entry entry =
+                hash(after) == hashBefore ? null : new StepParts.Entry(address.changeTo(after), hashBefore, more);
         draft.replace(address.rel(), address.key(), drafted, entry);
         morePlaceholders += more - (drafted == null ? 0 : drafted.morePlaceholders());
     }
 
     private static long hash(Value @Nullable [] row) {
-        return row == null ? 0 : Rel.hash(new Encoder().tuple(Arrays.asList(row)).toBytes());
+        return row == null
+                ? 0
+                : Rel.hash(new Encoder().tuple(Arrays.asList(row)).toBytes());
     }
 }

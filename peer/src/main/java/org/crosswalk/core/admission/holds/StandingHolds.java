@@ -1,6 +1,5 @@
 package org.crosswalk.core.admission.holds;
 
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.crosswalk.core.admission.KeyFilter;
 import org.crosswalk.core.admission.LargeScan;
