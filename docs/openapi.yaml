@@ -336,6 +336,26 @@ paths:
           description: It does.
           content: {application/json: {schema: {type: object, properties: {healthy: {const: true}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/dependents:
+    post:
+      operationId: dependents
+      summary: Count for crosswalk apply what up to 2,000 rows of a table would lose with some mappings
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [table, mappings]
+              properties:
+                table: {type: string}
+                mappings: {type: string, description: "Their names, with commas between them."}
+                after: {type: string, description: The `next` of the last answer.}
+      responses:
+        "200":
+          description: The rows that would go, and the values that would leave other rows.
+          content: {application/json: {schema: {type: object, properties: {rows: {type: integer}, values: {type: integer}, next: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/clock:
     get:
       operationId: clock

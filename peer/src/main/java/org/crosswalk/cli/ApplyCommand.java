@@ -68,7 +68,7 @@ final class ApplyCommand implements Callable<Integer> {
         if (change.before().equals(next)) {
             out.println("The folder has the definition that is in force.");
         } else {
-            new Preview(change, keepsRows, all, out).print();
+            new Preview(network.folder, change, keepsRows, all, out).print();
             applied.requireSafe(change);
         }
         if (preview) {

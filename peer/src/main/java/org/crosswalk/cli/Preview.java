@@ -1,16 +1,17 @@
 package org.crosswalk.cli;
 
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.Collection;
 import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.definition.Change;
 import org.crosswalk.process.Removals;
 
 /** Says what a change of definition would do. */
-record Preview(Change change, boolean keepsRows, boolean showsAll, PrintWriter out) {
+record Preview(Path folder, Change change, boolean keepsRows, boolean showsAll, PrintWriter out) {
     private static final int MAX_SHOWN = 10;
 
-    void print() {
+    void print() throws InterruptedException {
         print("peers", change.peers(), "moves");
         print("tables", change.tables(), "changes");
         print("mappings", change.mappings(), "changes");
@@ -27,11 +28,23 @@ record Preview(Change change, boolean keepsRows, boolean showsAll, PrintWriter o
                     "These lose every row that was entered at them, at all peers",
                     change.peers().removed());
             print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
+            print(LossCount.of(folder, change));
         }
         print(
                 "These invented ids get other placeholders, which orphans their fills and edits",
                 InventedIds.renamed(change.before(), change.after()));
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
+    }
+
+    /** A text that is changed or new may give some of them again. */
+    private void print(LossCount count) {
+        String bound = change.mappings().changed().isEmpty()
+                        && change.mappings().added().isEmpty()
+                ? ""
+                : ", at most";
+        print("Rows that would go" + bound, count.rows());
+        print("Values that would leave other rows" + bound, count.values());
+        print("These could not be asked how many", count.unasked());
     }
 
     private void print(String things, Change.Difference difference, String changes) {

@@ -190,7 +190,7 @@ public record Change(Network before, Network after) {
         return after.peer(peer).tables().keySet().stream().map(table -> peer + "." + table);
     }
 
-    private static String peerOf(String table) {
+    public static String peerOf(String table) {
         return table.substring(0, table.indexOf('.'));
     }
 

@@ -2,10 +2,12 @@ package org.crosswalk.engine;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Dependents;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -68,6 +70,11 @@ public interface Engine {
     Explanation why(Table table, List<Value> key);
 
     Conflicts conflicts(Table table, @Nullable List<Value> afterKey);
+
+    /** What the next stretch of a table would lose with these mappings; nothing if the peer cannot tell yet. */
+    default Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
+        return Optional.empty();
+    }
 
     /** How far a transaction has come that was sent here with these carriers; nothing if it would be an own one, and there is none. */
     Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers);

@@ -77,6 +77,7 @@ public final class Api {
                 new Route("GET", "/console/*", Keyring.Access.NONE, new ConsoleFiles(name)),
                 new Route("GET", "/v1/status", READ, _ -> state.status()),
                 Route.sharing("/v1/status"),
+                Route.withForm("/v1/dependents", state.whenReady(new DependentsEndpoint(peer, keeper))),
                 new Route("GET", "/v1/clock", READ, _ -> state.clock()),
                 new Route("GET", "/v1/health", READ, _ -> state.health()),
                 new Route("GET", "/metrics", READ, _ -> completedFuture(MetricsEndpoint.answer(keeper, keyring))),

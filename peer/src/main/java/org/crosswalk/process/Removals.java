@@ -34,6 +34,18 @@ public final class Removals {
                 .toList();
     }
 
+    /** The names of the mappings whose rows may go: those that give less, and all of a retired peer. */
+    public static List<String> mappings(Change change) {
+        return Stream.of(
+                        uncovered(change, change.mappings().removed()),
+                        uncovered(change, change.mappings().changed()),
+                        change.before().mappings().stream()
+                                .filter(old -> !change.staying().containsAll(ends(old)))
+                                .map(Mapping::name))
+                .flatMap(names -> names)
+                .toList();
+    }
+
     /** Those of these mappings that have given something which no mapping gives any more. */
     private static Stream<String> uncovered(Change change, Set<String> names) {
         Map<List<String>, List<Mapping>> successors =

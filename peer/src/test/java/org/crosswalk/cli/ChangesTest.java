@@ -175,7 +175,8 @@ class ChangesTest {
         assertThat(site.students("south")).isEqualTo(3);
 
         Files.delete(net.resolve("mappings/north_students_south.map"));
-        assertThat(apply("--drop-rows")).contains("Removes mappings: north_students_south");
+        assertThat(apply("--drop-rows"))
+                .contains("Removes mappings: north_students_south", "Rows that would go: 3 in south.student");
         assertThat(site.students("south")).isZero();
     }
 

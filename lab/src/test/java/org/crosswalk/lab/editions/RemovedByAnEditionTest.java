@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
+import org.crosswalk.protocol.Dependents;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.protocol.Step;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,26 @@ class RemovedByAnEditionTest {
         assertThat(story.host("west").engine().held(null, 10))
                 .extracting(Hold::reason)
                 .containsExactly("foreign_key");
+    }
+
+    @Test
+    void whatWouldGoIsCountedFurtherOnTooButNoRowThatHasAnotherSupport() {
+        Story story = new Story(FROM_LAPTOP, copy("north", "laptop"), NORTH_SOUTH, SOUTH_WEST)
+                .put("laptop", "exam", "e1", "A")
+                .put("laptop", "exam", "e2", "A")
+                .put("north", "exam", "e3", "A")
+                .grade("laptop", "e3", "B")
+                .put("south", "exam", "e4", "A")
+                .put("north", "exam", "e4");
+        assertThat(story.dependentExams("west", "laptop_north", "north_laptop"))
+                .extracting(Dependents::rows, Dependents::values)
+                .containsExactly(2, 1);
+        assertThat(story.dependentExams("south", "north_south"))
+                .extracting(Dependents::rows, Dependents::values)
+                .containsExactly(3, 0);
+        assertThat(story.dependentExams("north", "north_laptop"))
+                .extracting(Dependents::rows, Dependents::values)
+                .containsExactly(0, 0);
     }
 
     @Test

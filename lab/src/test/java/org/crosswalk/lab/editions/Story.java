@@ -20,6 +20,7 @@ import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Dependents;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.protocol.Status;
@@ -184,6 +185,13 @@ final class Story implements Observer {
 
     Status status(String peer) {
         return host(peer).engine().status();
+    }
+
+    Dependents dependentExams(String peer, String... mappings) {
+        return host(peer)
+                .engine()
+                .dependents(table(peer, "exam"), Set.of(mappings), null)
+                .orElseThrow();
     }
 
     /** Every frame that has been sent to it. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -13,6 +14,7 @@ import org.crosswalk.engine.Engine;
 import org.crosswalk.engine.Ready;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Dependents;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -139,6 +141,11 @@ public final class AliasEngine implements Engine {
                 core.premises(transaction, mapping, witnesses),
                 found -> new Premises(
                         found.mapping(), found.rows().stream().map(this::shown).toList()));
+    }
+
+    @Override
+    public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
+        return core.dependents(table, mappings, after);
     }
 
     @Override

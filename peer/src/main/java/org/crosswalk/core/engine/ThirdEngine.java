@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -32,6 +33,7 @@ import org.crosswalk.engine.Ready;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Dependents;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Hold;
@@ -365,6 +367,11 @@ public final class ThirdEngine implements Engine {
         return core.meta.isRecovering
                 ? new Explanation(table, key, null, List.of(), List.of())
                 : explainer().why(table, key);
+    }
+
+    @Override
+    public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
+        return Optional.of(new DependentRows(core, plan.rel(table.name()), mappings).after(after));
     }
 
     @Override

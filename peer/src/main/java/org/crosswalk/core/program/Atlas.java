@@ -71,7 +71,7 @@ public final class Atlas {
                 .toList();
         // Placeholders outlast the text that made them, since own rows may refer to them.
         unknowns = new Unknowns(numbers, ever);
-        ways = new Ways(this, ever);
+        ways = Ways.unbroken(this);
         List<Target> targets = ever.stream().filter(this::isInGraph).toList();
         homes = new Homes(numbers, unknowns, targets);
         supported = Closures.of(

@@ -1,0 +1,76 @@
+package org.crosswalk.core.engine;
+
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.store.Encoder;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.program.Ways;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.protocol.Dependents;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what readers see in a table that has come only by way of some mappings, here or further up. It is used between turns. */
+final class DependentRows {
+    private record Source(int author, Route route) {}
+
+    private static final int STRETCH = 2_000;
+
+    private final Core core;
+    private final Rel rel;
+    private final Ways all;
+    private final Ways staying;
+    private final Map<Source, Boolean> known = new HashMap<>();
+
+    DependentRows(Core core, Rel rel, Set<String> mappings) {
+        this.core = core;
+        this.rel = rel;
+        all = Ways.without(core.plan.atlas, Set.of());
+        staying = Ways.without(core.plan.atlas, mappings);
+    }
+
+    /** A cursor is a stored key without its table, so none leads out of that. */
+ Dependents after(@Nullable String cursor) {
+        Encoder table = Space.ROW.key().number(rel.index);
+ int prefix = table.size();
+ List<Row> stretch = core.rows.page(
+                rel, cursor == null ? null : new Key(table.raw(HexFormat.of().parseHex(cursor)).toBytes()), STRETCH);
+        int rows = 0;
+        int values = 0;
+        for (Row row : stretch) {
+            if (core.visibility.view(row) != null
+                    && core.visibility.tables().row(rel, row.key) instanceof Image image) {
+                if (image.witnesses().stream()
+                        .allMatch(witness -> depends(witness.claim().support()))) {
+                    rows++;
+                } else {
+                    values += (int) IntStream.range(0, rel.width)
+                            .filter(column -> !rel.table.key().contains(column) && depends(image.winner(column)))
+                            .count();
+                }
+            }
+        }
+        core.rows.trim();
+        return new Dependents(
+                rows,
+                values,
+                stretch.isEmpty()
+                        ? null
+                        : HexFormat.of().formatHex(stretch.getLast().id.bytes()).substring(2 * prefix));
+    }
+
+    private boolean depends(Cell cell) {
+        return known.computeIfAbsent(new Source(cell.author().origin(), cell.route()), source -> {
+            List<Integer> route = source.route.tables().boxed().toList();
+            return all.stillLead(source.author, route, rel.id) && !staying.stillLead(source.author, route, rel.id);
+        });
+    }
+}
