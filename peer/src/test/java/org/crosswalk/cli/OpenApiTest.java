@@ -54,6 +54,9 @@ class OpenApiTest extends WithConsortium {
         get("north", "/v1/status");
         get("north", "/v1/health");
         get("north", "/v1/clock");
+        checked(
+                operation("POST", "/v1/dependents").at("/responses/200"),
+                client("west").send("POST", "/v1/dependents", "table=result&mappings=south_to_west".getBytes(UTF_8)));
         get("north", "/v1/network");
         send("laptop", "PUT", "/v1/offline", "{'offline': true}");
         send("laptop", "POST", "/v1/transactions", "{'edits': [{'op': 'undo', 'transaction': '" + override + "'}]}");

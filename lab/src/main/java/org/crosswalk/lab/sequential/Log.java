@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
@@ -63,7 +64,7 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
     static List<Change> keptCorrections(Plan plan, SortedMap<Tau, byte[]> entries) {
         Map<Change, Integer> sums = new LinkedHashMap<>();
         changes(plan, entries)
-                .filter(change -> change.body.is(Claim.KEPT))
+                .filter(change -> change.body.is(Claim.KEPT) && KeptCorrection.hasAWay(change.body, change.rel))
                 .forEach(change -> sums.merge(change, change.count, Integer::sum));
         return Maps.filterValues(sums, sum -> sum > 0).keySet().stream()
                 .map(change -> change.counted(1))

@@ -49,6 +49,7 @@ class CorrectionsAtHomeTest {
                         corrected().apply(),
                         corrected().apply(OUT),
                         corrected().apply(OUT, copy("south", "north", "n = 'bo'")),
+                        corrected().apply(BACK).apply(),
                         corrected().apply(BACK).apply().loseDisk("north")))
                 .map(story -> story.exams("north"))
                 .containsOnly("e1 A");

@@ -69,7 +69,7 @@ public final class Delivery {
                 plan.self, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
-        withdrawals = new Withdrawals(batch, links, outboxes.trees);
+        withdrawals = new Withdrawals(batch, links, outboxes.trees, rewrites);
         greetings = new Greetings(plan, batch, meta, pages, deposits, outboxes, taker);
         reader = new FrameReader(this, greetings, plan, meta);
         writer = new FrameWriter(this, meta, limits, strain);

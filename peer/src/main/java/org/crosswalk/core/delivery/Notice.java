@@ -94,9 +94,9 @@ public record Notice(
         return (long) from << 32 | to;
     }
 
-    /** A link in the 23 bits that a message's flags have for it. If two get the same, a wave only waits longer. */
+    /** A link in the 22 bits that a message's flags have for it. If two get the same, a wave only waits longer. */
     public static int via(int from, int to) {
-        return Math.max(1, (int) ((link(from, to) * 0x9E3779B97F4A7C15L) >>> 41));
+        return Math.max(1, (int) ((link(from, to) * 0x9E3779B97F4A7C15L) >>> 42));
     }
 
     /** Names a message in the whole network. */

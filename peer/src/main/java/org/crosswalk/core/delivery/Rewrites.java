@@ -3,8 +3,10 @@ package org.crosswalk.core.delivery;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.store.Batch;
@@ -66,6 +68,20 @@ public final class Rewrites {
             in.number();
             in.tau();
             visitor.accept(Message.decode(in.bytes()));
+        }
+    }
+
+    /** Forgets those that must not be sent any more. */
+    void removeIf(Link link, Predicate<Change> isWithdrawn) {
+        List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();
+        batch.forEach(prefix(link), (key, record) -> records.add(Map.entry(key, record)));
+        for (Map.Entry<byte[], byte[]> record : records) {
+            Decoder in = new Decoder(record.getValue());
+            Encoder out = new Encoder().number(in.number()).tau(in.tau());
+            Message kept = Message.decode(in.bytes());
+            if (kept.changes().removeIf(isWithdrawn)) {
+                batch.put(record.getKey(), out.bytes(kept.encode()).toBytes());
+            }
         }
     }
 

@@ -28,11 +28,13 @@ public final class Withdrawals {
 
     private final Batch batch;
     private final Trees trees;
+    private final Rewrites rewrites;
     private final Map<Link, Withdrawal> pending = new HashMap<>();
     /** The links whose queue has been found to have such an event. */
     private final BitSet held = new BitSet();
 
-    Withdrawals(Batch batch, List<Link> links, Trees trees) {
+    Withdrawals(Batch batch, List<Link> links, Trees trees, Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.batch = batch;
         this.trees = trees;
         for (Link link : links) {
@@ -83,6 +85,7 @@ public final class Withdrawals {
         for (Link link : pending.isEmpty() ? List.<Link>of() : List.copyOf(pending.keySet())) {
             if (link.isGreeted && holds(link) && pending.get(link) instanceof Withdrawal withdrawal) {
                 cancel(unsent(link, link.lastSeq), withdrawal);
+                rewrites.removeIf(link, withdrawal::covers);
                 forget(link);
             }
         }

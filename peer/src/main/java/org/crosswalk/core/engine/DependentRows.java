@@ -1,7 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Encoder;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,7 +13,9 @@ import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.program.Ways;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.protocol.Dependents;
+import org.crosswalk.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what readers see in a table that has come only by way of some mappings, here or further up. It is used between turns. */
@@ -38,11 +38,15 @@ final class DependentRows {
     }
 
     /** A cursor is a stored key without its table, so none leads out of that. */
- Dependents after(@Nullable String cursor) {
+    Dependents after(@Nullable String cursor) {
         Encoder table = Space.ROW.key().number(rel.index);
- int prefix = table.size();
- List<Row> stretch = core.rows.page(
-                rel, cursor == null ? null : new Key(table.raw(HexFormat.of().parseHex(cursor)).toBytes()), STRETCH);
+        int prefix = table.size();
+        List<Row> stretch = core.rows.page(
+                rel,
+                cursor == null
+                        ? null
+                        : new Key(table.raw(HexFormat.of().parseHex(cursor)).toBytes()),
+                STRETCH);
         int rows = 0;
         int values = 0;
         for (Row row : stretch) {
@@ -53,7 +57,9 @@ final class DependentRows {
                     rows++;
                 } else {
                     values += (int) IntStream.range(0, rel.width)
-                            .filter(column -> !rel.table.key().contains(column) && depends(image.winner(column)))
+                            .filter(column -> !rel.table.key().contains(column)
+                                    && image.winner(column).kind() == Cell.Kind.ENTERED
+                                    && depends(image.winner(column)))
                             .count();
                 }
             }

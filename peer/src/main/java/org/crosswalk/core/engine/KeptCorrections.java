@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Message;
-import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Rel;
@@ -60,7 +59,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         List<Change> changes = new ArrayList<>();
         for (Rel.Access index : core.plan.keptCorrections) {
             for (Row row : core.rows.find(index, List.of(Value.NULL), null, Integer.MAX_VALUE)) {
-                retract(core, row, kept -> !hasAWay(core, row, kept), changes);
+                retract(core, row, kept -> !KeptCorrection.hasAWay(kept, row.rel), changes);
             }
         }
         return changes;
@@ -72,7 +71,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         retract(core, row, kept -> !KeptCorrection.isReturned(kept, before), changes);
         for (Statement statement : before) {
             KeptCorrection.allOf(statement)
-                    .filter(kept -> !KeptCorrection.isReturned(kept, now) && hasAWay(core, row, kept))
+                    .filter(kept -> !KeptCorrection.isReturned(kept, now) && KeptCorrection.hasAWay(kept, row.rel))
                     .forEach(kept -> row.events.stream()
                             .filter(event ->
                                     event.source == statement.source() && KeptCorrection.isGivenBy(kept, event.body))
@@ -87,12 +86,6 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         row.events.stream()
                 .filter(event -> event.stands() && event.body.is(Claim.KEPT) && goes.test(event.body))
                 .forEach(event -> changes.add(Change.kept(row, event, event.body, -1)));
-    }
-
-    private static boolean hasAWay(Core core, Row row, Claim kept) {
-        Cell cell = KeptCorrection.cell(kept);
-        return core.plan.atlas.ways.stillLead(
-                cell.author().origin(), cell.route().tables().boxed().toList(), row.rel.id);
     }
 
     @Override

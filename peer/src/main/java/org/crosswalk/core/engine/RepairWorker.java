@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.recovery.Recovery;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
@@ -19,6 +21,8 @@ record RepairWorker(Core core) implements Recovery.Worker {
         if (changes.removeIf(Change::isLateStart)) {
             core.plan.startLate(LateStarts.all(core.batch));
         }
+        // The disk may have been lost before it could log the end of these.
+        changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
     }
 

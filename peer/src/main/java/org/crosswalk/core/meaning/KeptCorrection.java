@@ -26,7 +26,14 @@ public final class KeptCorrection {
                         })));
     }
 
-    public static Cell cell(Claim kept) {
+    /** Whether the mappings that brought it are still there. */
+    public static boolean hasAWay(Claim kept, Rel home) {
+        Cell cell = cell(kept);
+        return home.atlas.ways.stillLead(
+                cell.author().origin(), cell.route().tables().boxed().toList(), home.id);
+    }
+
+    private static Cell cell(Claim kept) {
         return kept.cells()[kept.cells().length - 1];
     }
 
