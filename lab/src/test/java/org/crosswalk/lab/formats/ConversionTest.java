@@ -210,6 +210,22 @@ class ConversionTest {
         assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
     }
 
+    @Test
+    void rowsThatBreakANewConstraintAreNotRead() throws IOException {
+        Cluster cluster = apart(latest.converted(0));
+        Network strict = latest.definitionWith(
+                "peers/south/schema.sql",
+                "PRIMARY KEY, credits INTEGER",
+                "PRIMARY KEY, credits INTEGER CHECK (credits <> 8)");
+        cluster.hosts().forEach(host -> host.redefine(strict));
+        cluster.startAll();
+        assertThat(cluster.hosts())
+                .filteredOn(host -> host.engine().status().state().equals("recovering"))
+                .containsExactly(cluster.host("south"));
+        connectAll(cluster);
+        assertThat(rows(cluster.hosts())).contains("south.topic['Torts', 5]");
+    }
+
     /** {@code make-added.sh} tells what was entered. */
     @Test
     void aMappingThatWasAddedStillSendsNothingThatHadEndedBefore(@TempDir Path own) throws IOException {

@@ -81,9 +81,20 @@ public final class PictureEngine implements Engine {
         plan = core.plan();
         rows = new PictureRows(batch, state);
         peer.tables().values().forEach(rows::index);
+        checkUnderNewDefinition();
         steps = new PictureSteps(peer, batch, state);
         commits = new PictureCommits(plan, identity, batch, state);
         laptops = new LaptopLinks(state.standsInForLaptops() ? Picture.laptopsOf(plan) : List.of());
+    }
+
+    /** Only the core can tell which transactions a new constraint holds. So rows that break one do not show at all. */
+    private void checkUnderNewDefinition() {
+        long definition = plan.atlas.numbers.fingerprint();
+        if (state.checkedDefinition != definition) {
+            state.checkedDefinition = definition;
+            state.breaksARule = !new PictureRules(peer, rows).areAllKept();
+            state.save(batch);
+        }
     }
 
     /** A new edition is logged as the core opens. What was typed before it and is not logged yet then needs a repair. */
@@ -152,7 +163,7 @@ public final class PictureEngine implements Engine {
 
     /** Returns whether it has done anything. */
     private boolean advance() {
-        if (state.shows() && isFoundToBeOld()) {
+        if (state.isUpToDate() && isFoundToBeOld()) {
             // Only a core that is opened anew waits for its laptops again.
             hasServed = state.standsInForLaptops();
             state.source = Source.OUTDATED;

@@ -3,6 +3,7 @@ package org.crosswalk.core.picture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Unknown;
@@ -44,6 +45,10 @@ final class PictureRows {
     @Nullable
     PictureRow get(Table table, List<Value> key) {
         return batch.get(prefix(table).values(key)) instanceof byte[] record ? PictureRow.read(table, record) : null;
+    }
+
+    void forEach(Table table, Consumer<PictureRow> visitor) {
+        batch.forEach(prefix(table), (_, record) -> visitor.accept(PictureRow.read(table, record)));
     }
 
     /** Its key must be free. */

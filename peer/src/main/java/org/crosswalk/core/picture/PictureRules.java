@@ -42,6 +42,15 @@ record PictureRules(Peer peer, PictureRows rows) {
         }
     }
 
+    boolean areAllKept() {
+        try {
+            peer.tables().values().forEach(table -> rows.forEach(table, row -> checkRow(table, row)));
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
     private void checkRow(Table table, PictureRow row) {
         if (Constraints.flaw(table, row.values().toArray(Value[]::new)) instanceof Constraints.Flaw flaw) {
             throw new Refusal(flaw.reason(), flaw.message());

@@ -40,6 +40,10 @@ public final class PictureState {
     long forgottenSteps;
     long placeholders;
     long holds;
+    /** The fingerprint of the definition that its rows were last checked under, and whether they break a constraint of that. */
+    long checkedDefinition;
+
+    boolean breaksARule;
 
     PictureState(Source source) {
         this.source = source;
@@ -60,6 +64,8 @@ public final class PictureState {
         state.forgottenSteps = in.number();
         state.placeholders = in.number();
         state.holds = in.number();
+        state.checkedDefinition = in.fixed64();
+        state.breaksARule = in.flag();
         return state;
     }
 
@@ -75,10 +81,17 @@ public final class PictureState {
                         .number(lastStep)
                         .number(forgottenSteps)
                         .number(placeholders)
-                        .number(holds));
+                        .number(holds)
+                        .fixed64(checkedDefinition)
+                        .flag(breaksARule));
     }
 
     boolean shows() {
+        return isUpToDate() && !breaksARule;
+    }
+
+    /** As far as this peer knows. */
+    boolean isUpToDate() {
         return source == Source.WHOLE || source == Source.RESTORED;
     }
 
