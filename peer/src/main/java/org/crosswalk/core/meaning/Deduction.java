@@ -181,7 +181,7 @@ final class Deduction {
         return row.witnesses().stream()
                 .map(Image.Witness::claim)
                 .filter(claim ->
-                        claim.cell(column) instanceof Cell said && said.value().equals(winner.value()))
+                        (claim.cell(column) instanceof Cell said ? said.value() : Value.NULL).equals(winner.value()))
                 .mapToInt(Claim::depth)
                 .findFirst()
                 .orElse(0);

@@ -146,7 +146,9 @@ final class Provenance {
 
     /** On a cycle, nothing is invented for a row whose key is itself made from an invention without a name. */
     private boolean breeds() {
-        boolean isInvention = false;
+        Image anchor = derivation.row(target.anchor);
+        boolean isInvention = target.key.isEmpty()
+                && anchor.at(anchor.rel().key).stream().anyMatch(value -> Unknown.markOf(value) != 0);
         for (int slot : target.key) {
             isInvention |= match.slots()[slot] instanceof Value.Placeholder && !Unknown.NAMED.is(match.slots()[slot]);
         }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.value.Tau;
 
 /** Holds back what a speaker wants to say, so that each transaction comes to rest and no deductions support each other. */
@@ -28,7 +30,8 @@ final class Restraint {
         }
         boolean isUndecided = speaker.isUndecided;
         int lag = rel.isBindings ? doubt.asLag() : plan.atlas.recurses() ? lag(last, round) : 0;
-        Said said = bounded(lag == 0 ? wanted : paced(wanted, last, round, lag), last);
+        Said said =
+                bounded(lag == 0 ? wanted : paced(wanted, last, round, lag), last, !rel.isBindings && lag > last.lag());
         if (isUndecided && said.withheld() == 0) {
             said = said.withholding(said.stoppedAt(), fingerprint(speaker.wanted(said)));
         }
@@ -73,7 +76,8 @@ final class Restraint {
         return plan.atlas.canFlip(given.head()) || given.isReturn();
     }
 
-    private Said bounded(Said wanted, Said last) {
+    /** Deductions that go one after another, for one loss, count once. That is when the speaker {@code fallsBehind}. */
+    private Said bounded(Said wanted, Said last, boolean fallsBehind) {
         if ((last.claims().isEmpty() && last.flips() < MOST_FLIPS)
                 || wanted.claims().equals(last.claims())) {
             return wanted.restrained(last.flips(), 0);
@@ -81,20 +85,28 @@ final class Restraint {
         Map<Object, Given> next = new HashMap<>();
         wanted.claims().forEach(given -> next.put(Speaker.place(given), given));
         if (last.flips() < MOST_FLIPS) {
-            boolean takesBack = last.claims().stream()
-                    .anyMatch(was -> canFlip(was)
-                            && !(next.get(Speaker.place(was)) instanceof Given is
-                                    && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
+            boolean takesBack = fallsBehind
+                    || last.claims().stream()
+                            .anyMatch(was -> canFlip(was)
+                                    && !(next.get(Speaker.place(was)) instanceof Given is
+                                            && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
             return wanted.restrained(last.flips() + (takesBack ? 1 : 0), 0);
         }
         // From here on its claims can only deepen or end.
         List<Given> kept = last.claims().stream()
-                .filter(was -> canFlip(was) && next.containsKey(Speaker.place(was)))
+                .filter(was -> canFlip(was) && !isDeduced(was) && next.containsKey(Speaker.place(was)))
                 .map(was -> next.get(Speaker.place(was)) instanceof Given is && isDeeper(is, was) ? is : was)
                 .distinct()
                 .toList();
+        Set<Object> facts = last.claims().stream()
+                .filter(Restraint::isDeduced)
+                .map(Deduction::fact)
+                .collect(Collectors.toSet());
         kept = Speaker.both(
-                wanted.claims().stream().filter(given -> !canFlip(given)).toList(), kept);
+                wanted.claims().stream()
+                        .filter(given -> isDeduced(given) ? facts.contains(Deduction.fact(given)) : !canFlip(given))
+                        .toList(),
+                kept);
         return withholding(wanted, kept, wanted.erasures(), last.flips());
     }
 

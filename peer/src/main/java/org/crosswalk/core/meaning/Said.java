@@ -40,7 +40,7 @@ public record Said(
     /** An id went into a key or a reference, so the peer may have entered rows of its own under it. */
     public record Told(int peer, Value placeholder, boolean isId) {}
 
-    /** @param cell a hash of the cell at home */
+    /** A hash of a cell at home, and when the last match that led there ended. */
     public record Lapse(long cell, Tau ended) {}
 
     /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}. */
