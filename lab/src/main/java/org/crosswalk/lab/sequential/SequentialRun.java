@@ -93,7 +93,7 @@ public final class SequentialRun {
 
     /** Whether the log has all that has been run, and nothing else that is as early, and no edition, after which peers can log something of the past. */
     public boolean isBeginningOf(Log log) {
-        return done.isEmpty()
+        return (done.isEmpty() && log.editions().size() == editions.size() + 1)
                 || (log.editions().size() == 1
                         && stamps(log).headSet(done.last(), true).equals(done));
     }
