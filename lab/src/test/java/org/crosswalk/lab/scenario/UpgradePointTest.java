@@ -41,8 +41,8 @@ class UpgradePointTest {
     }
 
     @Test
-    @ExpectedToFail("only the placeholders that showed at the upgrade get aliases")
-    void aPlaceholderThatWasFilledInAtTheUpgradeReturnsUnderItsOldName() throws IOException {
+    @ExpectedToFail("a reference is looked up before its own transaction, and so misses a fill in that")
+    void anExamThatWasEnteredWithItsCoursesIdFollowsALaterCorrectionOfThat() throws IOException {
         anUpgradeAtAnyLineChangesNothing(
                 Recording.fileOf(FOLDER.resolve("open"), "3-a-mistyped-fill-is-corrected-or-undone"));
     }

@@ -223,7 +223,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** The latest row that its author can have seen, or else the earliest. */
     private List<Image.Piece> meant(Tables then, List<Value> spelled) {
         Image row = then.row(rel, spelled);
-        if (isUpdateOfOwnRow() && row != null && row.own() instanceof Image.Piece own) {
+        if (isUpdateOfOwnRow() && row != null && row.own() instanceof Image.Piece own && mayHaveSeen(own)) {
             return List.of(own);
         }
         List<Image.Piece> meant = row == null
@@ -231,15 +231,17 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                 : row.parts().stream().filter(part -> part.life().isLive()).toList();
         List<Image.Piece> ghosts = then.ghosts(rel, spelled);
         for (Image.Piece ghost : ghosts) {
-            if (meant.stream()
-                    .noneMatch(part ->
-                            seen.isNone() || part.life().births.get(0).txn().isAtMost(seen))) {
+            if (meant.stream().noneMatch(this::mayHaveSeen)) {
                 meant = ghosts.stream()
                         .filter(other -> other.life().left.equals(ghost.life().left))
                         .toList();
             }
         }
         return meant;
+    }
+
+    private boolean mayHaveSeen(Image.Piece part) {
+        return seen.isNone() || part.life().births.get(0).txn().isAtMost(seen);
     }
 
     /** In an old log, that says less: an own row is known there by its birth. */

@@ -88,6 +88,9 @@ final class AliasFinder {
     /** A reference that differs, or a value that other rows have had, is a change of the row and not of a name. */
     private void pair(Table table, List<Value> row, List<Value> old) {
         for (int column = 0; column < row.size(); column++) {
+            if (table.key().contains(column) && !Rule.isReference(table, column)) {
+                spellings.noteMatched(old.get(column));
+            }
             if (row.get(column) instanceof Value.Placeholder meant
                     && old.get(column) instanceof Value.Placeholder alias
                     && !meant.equals(alias)

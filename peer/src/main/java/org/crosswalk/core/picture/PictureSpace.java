@@ -17,7 +17,7 @@ enum PictureSpace {
     MENTION('m'),
     /** placeholder: the value that an edit has put in its place. */
     REPLACED('p'),
-    /** placeholder, or id, table and column: the name that is logged for it, and whether it came under that. */
+    /** placeholder, or id, table and column: the name that is logged for it, and whether it is to become the alias of that. */
     SPELLING('n'),
     /** cursor: a hold of the earlier release. */
     HOLD('h'),

@@ -55,7 +55,14 @@ record Spellings(Batch batch) {
         }
     }
 
-    /** Some placeholders that come after this one, the lowest first, each with what it came as. */
+    /** The core's row for this id has been found, so its spelling need not give it an alias. */
+    void noteMatched(Value id) {
+        if (!id.isReal() && !respell(id).equals(id)) {
+            batch.put(key(id), new Encoder().value(respell(id)).flag(false));
+        }
+    }
+
+    /** Some unmatched placeholders that come after this one, the lowest first, each with what it came as. */
     SequencedMap<Value.Placeholder, Value.Placeholder> page(@Nullable Value after, int limit) {
         SequencedMap<Value.Placeholder, Value.Placeholder> page = new LinkedHashMap<>();
         Encoder prefix = PictureSpace.SPELLING.key().octet(Encoder.PLACEHOLDER);

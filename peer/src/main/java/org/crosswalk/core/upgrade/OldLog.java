@@ -29,6 +29,9 @@ record OldLog(Plan plan, Batch batch) {
     /** Of the page that says since when each mapping has run, which no earlier release logged. */
     private static final long CLOCK_OF_STARTS = 2;
 
+    /** A page takes many times its size until it is written. */
+    private static final int PAGE_BYTES_PER_WRITE = 256 << 10;
+
     /** A mapping that was added to the running network has sent nothing that had ended before, and the repair must not either. */
     void keepStarts(IntToLongFunction byOldId) {
         List<Integer> added = ownMappings()
@@ -58,9 +61,6 @@ record OldLog(Plan plan, Batch batch) {
         return Atlas.of(plan.network.editions().getFirst()).numbers.versions().stream()
                 .filter(version -> plan.peer(version.mapping().source()) == plan.self);
     }
-
-    /** A page takes some twenty times its size until it is written. */
-    private static final int PAGE_BYTES_PER_WRITE = 256 << 10;
 
     /** Logs those that the log lacks. A page is understood only after all before it, so all are read. It commits the batch. */
     void translateMissing() {
