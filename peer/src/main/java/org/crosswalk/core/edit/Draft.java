@@ -25,6 +25,9 @@ final class Draft {
     final Value[] spelled;
 
     final BitSet typed = new BitSet();
+    /** The values that an upsert has only repeated. They count as typed if the row meets another, or parts from one. */
+    final BitSet repeated = new BitSet();
+
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** How the children that its delete has acted on had spelled it. */
     final Set<Value> released = new HashSet<>();
@@ -52,6 +55,11 @@ final class Draft {
     /** Whether it was there before, and has been given another key. */
     boolean isMoved() {
         return base != null && hasTyped(rel.key) && !key().equals(base.at(rel.key));
+    }
+
+    /** Whether it is one with others by its name, and has been given another. */
+    boolean isParting() {
+        return base != null && base.parts().size() > 1 && rel.naming != null && hasTyped(rel.naming);
     }
 
     boolean hasTyped(int[] columns) {

@@ -85,7 +85,7 @@ public final class Editor implements VisibleRows {
         sheet.requireExpected(expects);
         sheet.finish();
         events = new OwnEvents(plan, rows, visibility, constraints, stamp);
-        sheet.drafts().forEach(events::log);
+        events.log(sheet.drafts());
         return events.changes();
     }
 

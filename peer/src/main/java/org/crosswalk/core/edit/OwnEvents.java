@@ -2,9 +2,7 @@ package org.crosswalk.core.edit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
@@ -30,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes down the net result of a transaction's rows as events. Each says what its author saw. */
 final class OwnEvents {
-    private record Id(Rel table, Value value) {}
 
     private final Plan plan;
     private final Rows rows;
@@ -42,8 +39,6 @@ final class OwnEvents {
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
     private final List<List<Value>> typedKeys = new ArrayList<>();
-    /** For a new row that has the name of one that shows, the id of that one. */
-    private final Map<Id, Value> joined = new HashMap<>();
 
     OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Tau stamp) {
         this.plan = plan;
@@ -63,8 +58,19 @@ final class OwnEvents {
         return typedKeys.get(change.edit);
     }
 
-    void log(Draft draft) {
+    void log(List<Draft> drafts) {
+        Mergers mergers = new Mergers(plan, shown, drafts);
+        drafts.forEach(draft -> log(draft, mergers.of(draft)));
+    }
+
+    /** {@code met} are the rows that it becomes one with. */
+    private void log(Draft draft, List<Image> met) {
         int before = changes.size();
+        if (draft.isDeleted && draft.rel.naming == null) {
+            met.forEach(row -> delete(draft, row));
+        } else if (!met.isEmpty() || draft.isParting()) {
+            draft.typed.or(draft.repeated);
+        }
         if (draft.base != null && (draft.isDeleted || draft.isMoved())) {
             delete(draft, draft.base);
         }
@@ -72,9 +78,9 @@ final class OwnEvents {
             requireValues(draft);
             fill(draft);
             if (draft.base == null || draft.isMoved()) {
-                insert(draft);
+                insert(draft, met.isEmpty() && draft.rel.naming == null ? hiddenRow(draft.rel, draft.key()) : met);
             } else if (draft.hasTypedAValue()) {
-                update(draft, draft.base);
+                update(draft, draft.base, met);
             }
         }
         if (changes.size() > before) {
@@ -119,9 +125,8 @@ final class OwnEvents {
         }
     }
 
-    private void update(Draft draft, Image base) {
+    private void update(Draft draft, Image base, List<Image> met) {
         Image.Piece own = base.own();
-        Image met = draft.rel.naming != null && draft.hasTyped(draft.rel.naming) ? rowThatItJoins(draft) : null;
         Cell[] cells = new Cell[draft.rel.width];
         for (int c = 0; c < cells.length; c++) {
             if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
@@ -148,7 +153,7 @@ final class OwnEvents {
     }
 
     /** A moved own row keeps its birth. */
-    private void insert(Draft draft) {
+    private void insert(Draft draft, List<Image> met) {
         Rel rel = draft.rel;
         List<Value> key = Sheet.pick(draft.spelled, rel.key);
         if (all.row(rel, key) instanceof Image held
@@ -156,7 +161,7 @@ final class OwnEvents {
                 && shown.row(rel, key) == null) {
             erase(rel, own, Tau.NONE);
         }
-        Image met = rowThatItJoins(draft);
+
         Cell[] cells = new Cell[rel.width];
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
@@ -181,12 +186,12 @@ final class OwnEvents {
     }
 
     /** A value that another peer has given too replaces nothing. */
-    private Tau sawInJoined(@Nullable Image met, Draft draft, int column) {
-        return met == null
-                        || (met.values()[column].equals(draft.values[column])
-                                && met.winner(column).route().size() > 1)
-                ? Tau.NONE
-                : saw(met.cells().get(column));
+    private Tau sawInJoined(List<Image> met, Draft draft, int column) {
+        return met.stream()
+                .filter(row -> !row.values()[column].equals(draft.values[column])
+                        || row.winner(column).route().size() == 1)
+                .map(row -> saw(row.cells().get(column)))
+                .reduce(Tau.NONE, Tau::max);
     }
 
     /** An own row keeps its default for good. Null if that is the one that its column came with. */
@@ -198,31 +203,6 @@ final class OwnEvents {
                 ? null
                 : cell(value, Cell.Verb.INSERT, stamp, draft.rel.place(column), Tau.NONE)
                         .with(value, value.isReal() ? Cell.Kind.DEFAULT : Cell.Kind.NULL);
-    }
-
-    /** The row that shows, and that a new one becomes one with: by its name, or by the names of the rows that its key refers to. */
-    private @Nullable Image rowThatItJoins(Draft draft) {
-        Rel rel = draft.rel;
-        Value[] values = draft.values.clone();
-        for (int c = 0; c < values.length && !joined.isEmpty(); c++) {
-            if (plan.parentWithId(rel, c) instanceof Rel parent) {
-                values[c] = joined.getOrDefault(new Id(parent, values[c]), values[c]);
-            }
-        }
-        if (rel.naming == null) {
-            return Arrays.equals(values, draft.values)
-                    ? hiddenRow(rel, draft.key())
-                    : shown.row(rel, Sheet.pick(values, rel.key));
-        }
-        List<Value> name = Sheet.pick(values, rel.naming);
-        Image met = shown.find(rel.byName(), name).stream()
-                .filter(row -> row.at(rel.byName().columns()).equals(name))
-                .findFirst()
-                .orElse(null);
-        if (met != null) {
-            joined.put(new Id(rel, values[rel.key[0]]), met.values()[rel.key[0]]);
-        }
-        return met;
     }
 
     /** What a moved row has in a column that was not typed. In an own row it keeps its age. One that keeps its name still meets the values of others. */
@@ -346,11 +326,11 @@ final class OwnEvents {
     }
 
     /** A row that was deleted here and is still claimed. Its later values count in the next row under its key. */
-    private @Nullable Image hiddenRow(Rel rel, List<Value> key) {
+    private List<Image> hiddenRow(Rel rel, List<Value> key) {
         return shown.ghosts(rel, key).stream()
                 .filter(ghost -> ghost.life().isHidden)
-                .findFirst()
+                .limit(1)
                 .map(ghost -> shown.ghost(rel, ghost))
-                .orElse(null);
+                .toList();
     }
 }

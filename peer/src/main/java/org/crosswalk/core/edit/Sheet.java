@@ -163,11 +163,9 @@ public final class Sheet {
             drafts.open(held);
         }
         if (find(rel, key) instanceof Draft draft) {
-            // A new name parts the row from those whose values it may only seem to repeat.
-            boolean isParting = draft.base != null
-                    && draft.base.parts().size() > 1
-                    && cells.keySet().stream().anyMatch(c -> rel.isName(c) && !draft.values[c].equals(cells.get(c)));
-            Image unhidden = isParting ? null : all.row(rel, key);
+            Image unhidden = all.row(rel, key);
+            cells.forEach((column, value) ->
+                    draft.repeated.set(column, rel.keyPlace[column] < 0 && !rel.isName(column) && value.isReal()));
             draft.isNamed = true;
             update(
                     draft,

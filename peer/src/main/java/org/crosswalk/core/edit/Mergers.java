@@ -1,0 +1,92 @@
+package org.crosswalk.core.edit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.value.Value;
+
+/** Finds the rows that show, and that a transaction makes one with its own: by a name that it gives, or by the names of their parents. */
+final class Mergers {
+    private record Id(Rel table, Value value) {}
+
+    private final Plan plan;
+    private final Tables shown;
+
+    /** The rows whose names the transaction has typed. */
+    private final Map<Id, Draft> named = new HashMap<>();
+
+    /** Those that were there before, by the index of their names and their new name. */
+    private final ListMultimap<Object, Image> renamed = ArrayListMultimap.create();
+
+    /** For an id: itself, and those that it becomes one with. */
+    private final Map<Id, List<Value>> alike = new HashMap<>();
+
+    Mergers(Plan plan, Tables shown, List<Draft> drafts) {
+        this.plan = plan;
+        this.shown = shown;
+        for (Draft draft : drafts) {
+            if (!draft.isDeleted && draft.rel.naming != null && draft.hasTyped(draft.rel.naming)) {
+                named.put(new Id(draft.rel, draft.key().getFirst()), draft);
+                if (draft.base != null) {
+                    renamed.put(List.of(draft.rel.byName(), Sheet.pick(draft.values, draft.rel.naming)), draft.base);
+                }
+            }
+        }
+    }
+
+    /** The row that it was made from is not among them. */
+    List<Image> of(Draft draft) {
+        if (named.isEmpty()) {
+            return List.of();
+        }
+        Rel rel = draft.rel;
+        return rowsLike(rel.naming == null ? rel.byKey : rel.byName(), draft.values)
+                .filter(row -> draft.base == null
+                        || draft.isMoved()
+                        || !row.at(rel.key).equals(draft.base.at(rel.key)))
+                .toList();
+    }
+
+    private Stream<Image> rowsLike(Rel.Access access, Value[] row) {
+        List<List<Value>> choices = Arrays.stream(access.columns())
+                .mapToObj(column -> plan.parentWithId(access.rel(), column) instanceof Rel parent
+                        ? idsLike(new Id(parent, row[column]))
+                        : List.of(row[column]))
+                .toList();
+        return Lists.cartesianProduct(choices).stream()
+                .flatMap(values -> Stream.concat(
+                        shown.find(access, values).stream()
+                                .filter(found -> found.at(access.columns()).equals(values)),
+                        renamed.get(List.of(access, values)).stream()));
+    }
+
+    private List<Value> idsLike(Id id) {
+        // It is entered at once, since a row may be named by itself.
+        if (alike.putIfAbsent(id, List.of(id.value)) == null && id.table.naming != null) {
+            Value[] row = named.get(id) instanceof Draft draft
+                    ? draft.values
+                    : shown.row(id.table, List.of(id.value)) instanceof Image other ? other.values() : null;
+            if (row != null) {
+                alike.put(
+                        id,
+                        Stream.concat(
+                                        Stream.of(id.value),
+                                        rowsLike(id.table.byName(), row).map(other -> other.values()[id.table.key[0]]))
+                                .distinct()
+                                .toList());
+            }
+        }
+        return requireNonNull(alike.get(id));
+    }
+}
