@@ -3,6 +3,7 @@ package org.crosswalk.lab.editions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
+import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,23 @@ class AddedByAnEditionTest {
                 .loseDisk("west");
         assertThat(story.exams("west")).isEqualTo("e1 NOW");
         assertThat(story.heardBy("west")).doesNotContain("PAST");
+    }
+
+    @Test
+    void aCampusThatHasNotHeardOfALaptopNamesItsTransactions() {
+        Story story = new Story(NORTH_SOUTH, SOUTH_WEST)
+                .addLaptop("ada")
+                .without("south")
+                .without("west")
+                .apply(NORTH_SOUTH, SOUTH_WEST, copy("ada", "north"))
+                .put("ada", "exam", "e1", "BAD");
+        story.host("west").kill();
+        story.host("west").start();
+        assertThat(story.host("west").engine().held(null, 10))
+                .map(Hold::transaction)
+                .singleElement()
+                .asString()
+                .startsWith("ada:");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ import org.crosswalk.value.Values;
 final class Story implements Observer {
     private final Map<String, String> files = new HashMap<>();
     private final Map<String, StringBuilder> heard = new HashMap<>();
+    private final Set<String> uninformed = new HashSet<>();
     private final Set<String> retired = new HashSet<>();
     private final Cluster cluster;
     private Network network;
@@ -89,6 +91,19 @@ final class Story implements Observer {
         return this;
     }
 
+    /** For the next editions. */
+    Story without(String peer) {
+        uninformed.add(peer);
+        return this;
+    }
+
+    /** For the next edition. */
+    Story addLaptop(String name) {
+        files.put("peers/" + name + "/schema.sql", files.get("peers/laptop/schema.sql"));
+        files.put("peers/" + name + "/peer.toml", "api = \"" + name + ":7001\"\n");
+        return this;
+    }
+
     /** As if {@code apply} had heard of a clock that is so far ahead. */
     Story stampAhead(long ms) {
         stampsAheadMs = ms;
@@ -110,8 +125,9 @@ final class Story implements Observer {
         Map<String, String> staying =
                 Maps.filterKeys(files, file -> retired.stream().noneMatch(peer -> file.startsWith("peers/" + peer)));
         network = NetworkReader.read(staying).after(network, stamp, keepsRows);
+        cluster.extend(network);
         cluster.connect(network);
-        for (String name : network.peers().keySet()) {
+        for (String name : Sets.difference(network.peers().keySet(), uninformed)) {
             host(name).redefine(network);
             host(name).start();
         }

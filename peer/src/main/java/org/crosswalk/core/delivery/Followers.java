@@ -40,6 +40,7 @@ final class Followers {
         Tau owed = Tau.NONE;
 
         boolean isGuest = true;
+        boolean hasName;
 
         Follower(Link link) {
             this.link = link;
@@ -234,7 +235,9 @@ final class Followers {
     }
 
     private static Encoder begin(Page page, Follower follower) {
-        return follower.link.say(Section.PAGE).number(page.origin).flag(follower.isGuest);
+        String name = follower.hasName ? "" : page.name();
+        follower.hasName = !page.name().isEmpty();
+        return follower.link.say(Section.PAGE).number(page.origin).text(name).flag(follower.isGuest);
     }
 
     /** Unless that is all, it leaves no room. */

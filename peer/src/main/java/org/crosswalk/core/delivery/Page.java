@@ -65,6 +65,9 @@ final class Page {
 
     private final Batch batch;
     private final Observer observer;
+    /** Of its origin, for peers that lack the edition which added that. Empty while it is not known. */
+    private String name = "";
+
     private Tau mark = Tau.NONE;
     private long version;
     private long floor;
@@ -97,6 +100,7 @@ final class Page {
         floor = in.number();
         wholeAt = in.number();
         isFollowed = in.flag();
+        name = in.text();
         if (version > 0) {
             batch.scan(log(), key(floor), (key, value) -> {
                 Entry entry = entry(key, value);
@@ -115,7 +119,16 @@ final class Page {
                         .number(version)
                         .number(floor)
                         .number(wholeAt)
-                        .flag(isFollowed));
+                        .flag(isFollowed)
+                        .text(name));
+    }
+
+    String name() {
+        return name;
+    }
+
+    void setName(String origins) {
+        name = origins;
     }
 
     Tau mark() {

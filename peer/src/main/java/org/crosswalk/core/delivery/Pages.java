@@ -39,10 +39,10 @@ public final class Pages {
         Notice describe(int to, Tau wave, Tau insert, Change change);
     }
 
-    /** What a neighbour tells of a page. */
-    record Telling(int origin, boolean isToGuest, Page.@Nullable Stretch stretch, Tau mark) {
+    /** What a neighbour tells of a page. It has the name once on a connection. */
+    record Telling(int origin, String name, boolean isToGuest, Page.@Nullable Stretch stretch, Tau mark) {
         static Telling read(Decoder in) {
-            return new Telling(in.integer(), in.flag(), in.flag() ? Page.Stretch.read(in) : null, in.tau());
+            return new Telling(in.integer(), in.text(), in.flag(), in.flag() ? Page.Stretch.read(in) : null, in.tau());
         }
     }
 
@@ -117,15 +117,27 @@ public final class Pages {
         batch.forEach(
                 Space.PAGE.key(),
                 (key, value) -> page(Decoder.ofKey(key).integer()).load(value));
+        pages.values().forEach(page -> name(page, page.name()));
     }
 
     private Page page(int origin) {
         Page page = pages.get(origin);
         if (page == null) {
             page = new Page(origin, isEnded(origin), batch, observer);
+            name(page, "");
             pages.put(origin, page);
         }
         return page;
+    }
+
+    private void name(Page page, String name) {
+        if (page.origin < plan.peers.size()) {
+            page.setName(plan.peers.get(page.origin));
+        } else if (!name.isEmpty()) {
+            page.setName(name);
+            plan.learnName(page.origin, name);
+            changed.add(page);
+        }
     }
 
     /** A retired laptop's page is still written by its neighbour. */
@@ -222,6 +234,7 @@ public final class Pages {
 
     void take(Link link, Telling telling) {
         Page page = page(telling.origin);
+        name(page, telling.name);
         long before = page.version();
         if (telling.stretch != null) {
             page.take(telling.stretch);

@@ -75,7 +75,8 @@ final class PlaceholderParents {
                 child.support().by(route, child.support().taint()),
                 copy != null ? copy.homes() : List.of(),
                 Tau.NONE,
-                depth,
+                // At the same depth it could displace that copy, as a repetition.
+                copy != null ? Math.max(depth, copy.depth() + 1) : depth,
                 0,
                 Tau.NONE,
                 new Cell[0]);

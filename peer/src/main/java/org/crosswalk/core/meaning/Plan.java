@@ -79,6 +79,7 @@ public final class Plan {
     final List<Rel.Access> byIds = new ArrayList<>();
 
     private final Map<String, Rel> byName = new HashMap<>();
+    private final Map<Integer, String> laterPeers = new HashMap<>();
     /** By the stamp from which they run. */
     private final NavigableMap<Tau, Rules> rules = new TreeMap<>();
     /** By the stamp of an edition that this peer took when its clock was already past that: the clock of that moment. */
@@ -326,7 +327,16 @@ public final class Plan {
 
     /** The id by which clients know a transaction. */
     public String name(Tau stamp) {
-        return atlas.numbers.name(stamp.origin()) + ":" + stamp.clock();
+        return peerName(stamp.origin()) + ":" + stamp.clock();
+    }
+
+    public String peerName(int peer) {
+        return peer >= peers.size() && laterPeers.get(peer) instanceof String name ? name : atlas.numbers.name(peer);
+    }
+
+    /** Of a peer that came with an edition which this one has not needed. */
+    public void learnName(int peer, String name) {
+        laterPeers.put(peer, name);
     }
 
     /** Stands for a value in scouts and notices. It is never 0. */

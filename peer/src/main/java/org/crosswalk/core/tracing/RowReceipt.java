@@ -138,7 +138,7 @@ final class RowReceipt {
                 .flatMap(life -> life.statements.stream())
                 .map(statement -> statement.claim().root())
                 .filter(root -> root.isSome() && root.origin() != txn.origin())
-                .map(root -> traced.plan().atlas.numbers.name(root.origin()));
+                .map(root -> traced.plan().peerName(root.origin()));
     }
 
     /** Whether it is another peer's delete, and this one has accepted that. */

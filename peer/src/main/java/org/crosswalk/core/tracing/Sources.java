@@ -42,7 +42,7 @@ final class Sources {
 
     /** By the last event up to a tau that has brought it. */
     Explanation.Source asOf(Tau tau, List<Row> items, int column, Cell cell, Tau author, Explanation.Fate fate) {
-        String origin = plan.atlas.numbers.name(author.origin());
+        String origin = plan.peerName(author.origin());
         Optional<Arrival> derived = arrival(tau, items, column, author, cell.route()::equals)
                 .or(() -> arrival(tau, items, Authorship.ROW, author, _ -> true))
                 .filter(found -> found.event.feed() != OWN_EDITS);

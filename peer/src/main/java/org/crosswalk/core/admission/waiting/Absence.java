@@ -27,8 +27,8 @@ record Absence(int from, int to, boolean isInRepair, boolean isOfRow) {
     }
 
     String describe(Plan plan) {
-        String addressee = to == plan.self || to == from ? "" : plan.atlas.numbers.name(to) + " to hear from ";
-        return "it waits for " + addressee + plan.atlas.numbers.name(from);
+        String addressee = to == plan.self || to == from ? "" : plan.peerName(to) + " to hear from ";
+        return "it waits for " + addressee + plan.peerName(from);
     }
 
     Encoder write(Encoder out) {
