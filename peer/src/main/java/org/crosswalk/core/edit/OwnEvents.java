@@ -287,12 +287,18 @@ final class OwnEvents {
                     && row.own() != null
                     && !id.isReal()
                     && !part.equals(row.own())
+                    && !(draft.isDeleted && isPartedByAHiddenOne(id))
                     && !draft.released.contains(id)
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.life().isLive() && !staysNamed) {
                 erase(draft.rel, part, travels ? Tau.max(latest, part.life().since) : Tau.NONE);
             }
         }
+    }
+
+    /** Readers keep such a binding until that transaction shows, and so would keep the row under its deleted id. */
+    private boolean isPartedByAHiddenOne(Value placeholder) {
+        return !all.binding.resolve(placeholder).equals(shown.binding.resolve(placeholder));
     }
 
     private boolean hasHiddenChild(Rel rel, List<Value> key) {
