@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
-import org.crosswalk.protocol.Step;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,15 +25,28 @@ class CorrectionsAtHomeTest {
         Story story = corrected();
         long step = story.host("north").engine().lastStep();
         story.apply(isOnlyNarrowed ? ONLY_BO : "", BACK);
-        assertThat(story.host("north").engine().steps(step, 10).orElseThrow())
-                .flatMap(Step::changes)
-                .isEmpty();
+        assertThat(story.host("north").engine().steps(step, 10).orElseThrow()).allMatch(each -> each.size() == 0);
         assertThat(story.status("south").orphans().count()).isEqualTo(1);
 
         story.loseDisk("north").loseDisk("south");
         assertThat(story.exams("north")).isEqualTo("e1 B");
         assertThat(story.exams("south")).isEmpty();
         assertThat(story.grade("north", "e1", "C").exams("north")).isEqualTo("e1 C");
+    }
+
+    @Test
+    void itStaysIfItsAuthorHasLostItsDiskBeforeTheyAreDropped() {
+        Story story = corrected();
+        story.host("south").wipe();
+        assertThat(story.apply(BACK).exams("north")).isEqualTo("e1 B");
+        assertThat(story.status("south").orphans().count()).isEqualTo(1);
+    }
+
+    @Test
+    void orIfItsHomeHas() {
+        Story story = corrected();
+        story.host("north").wipe();
+        assertThat(story.apply(BACK).exams("north")).isEqualTo("e1 B");
     }
 
     @Test

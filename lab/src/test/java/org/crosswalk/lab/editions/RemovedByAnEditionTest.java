@@ -138,7 +138,7 @@ class RemovedByAnEditionTest {
         List<Step> steps = story.host("west").engine().steps(0, 10).orElseThrow();
         assertThat(steps)
                 .singleElement()
-                .satisfies(step -> assertThat(step.changes()).hasSize(2));
+                .satisfies(step -> assertThat(step.size()).isEqualTo(2));
     }
 
     @Test
@@ -171,6 +171,19 @@ class RemovedByAnEditionTest {
         assertThat(story.dependentExams("north", "north_laptop"))
                 .extracting(Dependents::rows, Dependents::values)
                 .containsExactly(0, 0);
+    }
+
+    @Test
+    void aKeptPeersTransactionsStayInStrictOrder() {
+        Story story = new Story(FROM_LAPTOP, NORTH_WEST)
+                .trust("west", "strict_order = ['laptop']")
+                .apply(FROM_LAPTOP, NORTH_WEST)
+                .put("laptop", "exam", "e1", "BAD")
+                .put("laptop", "exam", "e2", "A")
+                .retire("laptop")
+                .trust("west", "")
+                .applyKeepingRows(NORTH_WEST);
+        assertThat(story.exams("west")).isEmpty();
     }
 
     @Test

@@ -74,7 +74,10 @@ final class Story implements Observer {
 
     /** For the next edition. */
     Story trust(String peer, String line) {
-        files.merge("peers/" + peer + "/peer.toml", "[trust]\n" + line, String::concat);
+        files.merge(
+                "peers/" + peer + "/peer.toml",
+                "[trust]\n" + line,
+                (old, trust) -> old.replaceFirst("(?s)\\[trust].*", "") + trust);
         return this;
     }
 
@@ -125,7 +128,9 @@ final class Story implements Observer {
         Map<String, String> staying =
                 Maps.filterKeys(files, file -> retired.stream().noneMatch(peer -> file.startsWith("peers/" + peer)));
         network = NetworkReader.read(staying).after(network, stamp, keepsRows);
-        cluster.extend(network);
+        if (network.peers().size() > cluster.hosts().size()) {
+            cluster.extend(network);
+        }
         cluster.connect(network);
         for (String name : Sets.difference(network.peers().keySet(), uninformed)) {
             host(name).redefine(network);

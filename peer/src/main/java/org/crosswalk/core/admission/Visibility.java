@@ -35,7 +35,7 @@ public final class Visibility implements Rows.Hiding, World {
     private final Plan plan;
     private final Rows rows;
     /** The origins under {@code strict_order}. */
-    private final BitSet strict = new BitSet();
+    private final BitSet strict;
 
     private final SpillMap<Long, Tau> waveOfSerial;
     private final SpillMap<Tau, Boolean> held;
@@ -49,10 +49,7 @@ public final class Visibility implements Rows.Hiding, World {
     public Visibility(Plan plan, Batch batch, Rows rows) {
         this.plan = plan;
         this.rows = rows;
-        plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder().stream()
-                .mapToInt(plan::peer)
-                .filter(peer -> peer >= 0)
-                .forEach(strict::set);
+        strict = plan.atlas.trusts.strict(plan.peers.get(plan.self));
         waveOfSerial = new SpillMap<>(
                 batch,
                 SpillMap.Name.PENDING,
@@ -70,7 +67,7 @@ public final class Visibility implements Rows.Hiding, World {
     public Visibility(Visibility trunk, Rows rows) {
         this.plan = trunk.plan;
         this.rows = rows;
-        strict.or(trunk.strict);
+        strict = trunk.strict;
         waveOfSerial = trunk.waveOfSerial.branch();
         held = trunk.held.branch();
         matches = new HiddenMatches(trunk.matches, rows, this);

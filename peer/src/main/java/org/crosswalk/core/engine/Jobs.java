@@ -87,7 +87,7 @@ final class Jobs {
         outboxes.begin(debt);
         add(new Job.Sweeping(
                 core.replay.nextSerial(),
-                new Cause(debt, Message.REPAIR | (link.isClosed ? Message.DROPS : 0), wave),
+                new Cause(debt, Message.REPAIR | (core.plan.atlas.numbers.hasDrops() ? Message.DROPS : 0), wave),
                 new Sweep(core.plan, core.rows, link)));
     }
 

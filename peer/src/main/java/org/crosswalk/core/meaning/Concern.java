@@ -113,7 +113,7 @@ public final class Concern {
     }
 
     private static Object strictOrder(Plan plan) {
-        return plan.network.peer(plan.peers.get(plan.self)).trust().strictOrder();
+        return plan.atlas.trusts.strict(plan.peers.get(plan.self));
     }
 
     private void compareRules() {

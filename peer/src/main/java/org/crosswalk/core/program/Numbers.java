@@ -163,6 +163,11 @@ public final class Numbers {
                 : Optional.empty();
     }
 
+    /** Whether any edition has dropped or narrowed a mapping. */
+    public boolean hasDrops() {
+        return versions.stream().anyMatch(version -> version.fate() == Fate.DROPPED);
+    }
+
     int tableCount() {
         return tables.size();
     }

@@ -99,6 +99,18 @@ public final class Trusts {
                         last(peer, origin) instanceof Trust trust && trust.distrusts(table, numbers.name(origin))));
     }
 
+    /** The origins under a peer's {@code strict_order}. */
+    public BitSet strict(String peer) {
+        BitSet origins = new BitSet();
+        known(editions.stream()
+                        .flatMap(edition -> Stream.ofNullable(edition.peers().get(peer)))
+                        .flatMap(then -> then.trust().strictOrder().stream()))
+                .filter(origin -> last(peer, origin) instanceof Trust trust
+                        && trust.strictOrder().contains(numbers.name(origin)))
+                .forEach(origins::set);
+        return origins;
+    }
+
     Taint distrustedBy(int table) {
         return numbers.table(table) instanceof Table declared
                 ? distrusted(numbers.peerOfTable(table).name(), declared.name())
