@@ -59,7 +59,6 @@ class OpenLimitsTest {
 
     /** An appeal replaces a failing grade, and so closes the filter that lets it in. Whichever grade shows, the failures must go by it. */
     @Test
-    @ExpectedToFail("where mappings contradict each other, the loser goes on driving filters")
     void onlyTheGradeThatShowsPassesAFilter() {
         commit("north", insert(at("north", "exam"), 1, 1));
         cluster.runUntilQuiet();

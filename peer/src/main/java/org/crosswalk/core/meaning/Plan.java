@@ -149,7 +149,18 @@ public final class Plan {
         keyedEdits.speaksHere = true;
     }
 
+    private boolean hasOneHeadAtEachPeer(Rel rel) {
+        List<String> sources = mappings.stream()
+                .filter(mapping -> peer(mapping.target()) == self)
+                .flatMap(mapping -> mapping.head().stream()
+                        .filter(atom -> atom.table().name().equals(rel.table.name()))
+                        .map(_ -> mapping.source()))
+                .toList();
+        return sources.stream().distinct().count() == sources.size();
+    }
+
     private void describe(Rel rel) {
+        rel.hasOneRowForABirth = atlas.naming(rel.id) == null && hasOneHeadAtEachPeer(rel);
         rel.isParent = tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);

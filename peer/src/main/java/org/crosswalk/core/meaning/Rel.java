@@ -182,6 +182,8 @@ public final class Rel {
     final List<Access> sameRows = new ArrayList<>();
 
     boolean isParent;
+    /** No peer has two heads that write it, so rows of one birth and route are one row. */
+    boolean hasOneRowForABirth;
     /** A correction can come back to it, and no foreign key leads to it. */
     boolean canMove;
     /** The tables of this peer whose rows get out only as copies in this one. */
@@ -360,6 +362,7 @@ public final class Rel {
                 Arrays.toString(naming),
                 isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
                 canMove,
+                hasOneRowForABirth,
                 hasRows && atlas.recursion.isAround(id),
                 table.columns().subList(0, columns),
                 table.foreignKeys(),

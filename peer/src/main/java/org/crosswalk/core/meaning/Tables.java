@@ -122,7 +122,9 @@ public final class Tables {
             }
             for (int i = life.isMoved() ? life.arrivals.size() : -1; i >= 0; i--) {
                 Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
-                if (predecessor(rel, parts.get(p), came) instanceof Image.Piece earlier && !contains(parts, earlier)) {
+                if (predecessor(rel, parts.get(p), rel.hasOneRowForABirth ? lastLeft(rel, parts.get(p), came) : came)
+                                instanceof Image.Piece earlier
+                        && !contains(parts, earlier)) {
                     parts.add(earlier);
                 }
             }
@@ -133,6 +135,25 @@ public final class Tables {
         return parts.stream()
                 .anyMatch(part ->
                         part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
+    }
+
+    /** When a row last left another key before it came to this one. That is earlier if it was renamed between two visits. */
+    private Tau lastLeft(Rel rel, Image.Piece moved, Tau came) {
+        Tau last = Tau.NONE;
+        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+            for (Life old : key.equals(moved.key())
+                    ? List.<Life>of()
+                    : world.state(rel, key).lives(rel)) {
+                boolean isEarlierSelf =
+                        old.left.isBefore(came) && !old.isDeleted && old.route.equals(moved.life().route);
+                last = old.birth.equals(moved.life().birth)
+                                && rel.isListedByBirth(old)
+                                && (isEarlierSelf || old.left.equals(came))
+                        ? Tau.max(last, old.left)
+                        : last;
+            }
+        }
+        return last;
     }
 
     /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */

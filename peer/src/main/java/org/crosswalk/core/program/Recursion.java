@@ -25,6 +25,9 @@ public final class Recursion {
     /** Columns that the copies seen so far pass to each other. */
     private final Map<Column, Set<Column>> alike = new HashMap<>();
 
+    /** Pairs of a key column and another into which one head copies the same value. Between them it finds no new row. */
+    private final Set<List<Column>> twins = new HashSet<>();
+
     /** {@code fed} has for each table those that mappings lead to from it. */
     Recursion(List<Target> targets, BitSet[] fed) {
         this.fed = fed;
@@ -45,6 +48,7 @@ public final class Recursion {
                         .mapToInt(atom -> target.rule.tables[atom])
                         .toArray());
         plain = plain.stream().filter(target -> !inside(target, far).isEmpty()).toList();
+        plain.forEach(this::noteTwins);
         List<Target> turning = new ArrayList<>();
         for (boolean keepsNames : List.of(true, false)) {
             plain.stream()
@@ -68,6 +72,23 @@ public final class Recursion {
             }
         }
         paced.or(deducing);
+    }
+
+    private void noteTwins(Target target) {
+        List<Integer> key = target.atom.table().key();
+        for (Term one : target.atom.terms()) {
+            for (Term other : target.atom.terms()) {
+                if (key.contains(one.column())
+                        && !key.contains(other.column())
+                        && one.value().equals(other.value())) {
+                    List<Column> pair = List.of(
+                            new Column(target.table, one.column(), true),
+                            new Column(target.table, other.column(), false));
+                    twins.add(pair);
+                    twins.add(pair.reversed());
+                }
+            }
+        }
     }
 
     private boolean findsNewRows(Target target, BitSet[] near, BitSet[] far) {
@@ -119,7 +140,9 @@ public final class Recursion {
                 Set<Column> both = new HashSet<>(joined.getOrDefault(to, alike.getOrDefault(to, Set.of(to))));
                 if (both.stream()
                         .anyMatch(one -> known.stream()
-                                .anyMatch(other -> one.table == other.table && (one.isKey || other.isKey)))) {
+                                .anyMatch(other -> one.table == other.table
+                                        && (one.isKey || other.isKey)
+                                        && !twins.contains(List.of(one, other))))) {
                     return true;
                 }
                 both.addAll(known);
