@@ -95,28 +95,6 @@
           <!-- Test classes run in one JVM for each five cores. The JVM's number decides which ports it takes. -->
           <forkCount>0.2C</forkCount>
         </configuration>
-        <!-- A test runs on the second core, unless it is tagged "third" or "both". -->
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <excludedGroups>third</excludedGroups>
-            </configuration>
-          </execution>
-          <execution>
-            <id>third-core</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>third | both</groups>
-              <reportNameSuffix>third</reportNameSuffix>
-              <environmentVariables>
-                <CROSSWALK_CORE>third</CROSSWALK_CORE>
-              </environmentVariables>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <groupId>com.diffplug.spotless</groupId>

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
 import org.crosswalk.client.Informants;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.json.Json;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;

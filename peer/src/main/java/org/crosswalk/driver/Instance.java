@@ -16,7 +16,7 @@ import org.crosswalk.core.lineage.Version;
 import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.credentials.Roster;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.link.Links;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Edit;

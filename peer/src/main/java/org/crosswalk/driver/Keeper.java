@@ -1,5 +1,8 @@
 package org.crosswalk.driver;
 
+import org.crosswalk.core.upgrade.Engines;
+import org.crosswalk.store.Batch;
+import org.crosswalk.core.lineage.DiskState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,11 +22,10 @@ import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Keyring;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.link.Links;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -234,7 +236,7 @@ public final class Keeper {
         try {
             Upgrade.endIfDue(store, network.peer(name), data);
             lastVersion.check(store);
-            isRestored = CoreKind.chosen().isRestored(store);
+            isRestored = DiskState.isRestored(new Batch(store));
             // Without a neighbour, what the backup lacks is lost, and has to be sent again.
             wasCommittedBeforeRestore =
                     isRestored && !network.neighbours(name).isEmpty() ? recentRequests.noted() : _ -> false;
@@ -248,7 +250,7 @@ public final class Keeper {
                     new SecureRandom().nextLong());
             opened = new Instance(
                     network.peer(name),
-                    CoreKind.chosen().open(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
+                    Engines.open(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
                     store,
                     data.tables(),
                     links,

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 

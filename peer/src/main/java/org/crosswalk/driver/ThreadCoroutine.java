@@ -5,7 +5,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import org.crosswalk.engine.Coroutine;
+import org.crosswalk.core.boundary.Coroutine;
 
 /** Java has no public continuations, so a thread keeps the stack. It and its caller take turns. */
 public final class ThreadCoroutine implements Coroutine {

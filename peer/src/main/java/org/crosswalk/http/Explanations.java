@@ -3,7 +3,7 @@ package org.crosswalk.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
-import org.crosswalk.engine.Conflicts;
+import org.crosswalk.core.boundary.Conflicts;
 import org.crosswalk.json.Json;
 import org.crosswalk.json.ValueJson;
 import org.crosswalk.network.Table;

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeoutException;
 import org.crosswalk.driver.Instance;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.driver.UnavailableException;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.json.Json;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;

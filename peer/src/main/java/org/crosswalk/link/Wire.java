@@ -1,7 +1,7 @@
 package org.crosswalk.link;
 
+import org.crosswalk.core.storage.Format;
 import java.net.ProtocolException;
-import org.crosswalk.cores.CoreKind;
 
 /**
  * What travels inside a link's TLS. A message is a length of four bytes, a kind of one byte, and a body.
@@ -12,7 +12,7 @@ import org.crosswalk.cores.CoreKind;
  */
 public final class Wire {
     /** It covers the engine's frames too. */
-    public static final int VERSION = CoreKind.chosen().format();
+    public static final int VERSION = Format.CURRENT;
 
     /** The version in four bytes, and the number of the sender's roster in eight. It also confirms a roster. */
     static final byte HELLO = 1;

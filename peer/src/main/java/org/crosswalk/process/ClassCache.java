@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.PrivateFiles;
 
 /**
@@ -72,7 +71,7 @@ final class ClassCache {
     }
 
     private static String version(List<Path> jars, List<String> options) throws IOException {
-        StringBuilder facts = new StringBuilder(Installation.java() + Runtime.version() + options + CoreKind.chosen());
+        StringBuilder facts = new StringBuilder(Installation.java() + Runtime.version() + options);
         facts.append(Files.readString(Installation.home().resolve(Installation.PEER_OPTIONS)));
         for (Path jar : jars) {
             facts.append(jar).append(Files.size(jar)).append(Files.getLastModifiedTime(jar));

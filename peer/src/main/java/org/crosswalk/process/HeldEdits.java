@@ -3,7 +3,7 @@ package org.crosswalk.process;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.recovery.EnteredValues;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Hold;
 import org.crosswalk.value.Tau;

@@ -14,7 +14,7 @@ import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
 import org.crosswalk.driver.Keeper;
 import org.crosswalk.driver.Upgrade;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.http.Api;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;

@@ -22,7 +22,7 @@ import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.PrivateFiles;
 import org.crosswalk.driver.UnavailableException;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;

@@ -1,5 +1,6 @@
 package org.crosswalk.rocks;
 
+import org.crosswalk.core.lineage.DiskState;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.ByteArrayInputStream;
@@ -21,7 +22,6 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.PrivateFiles;
 
 /** A backup is a zip file of a data folder's label and a copy of its store. The tables are made again from those. */
@@ -76,7 +76,7 @@ public final class Backups {
                 unpack(backup, Files.createDirectory(draft));
                 try (RocksStore store = RocksStore.open(draft)) {
                     store.verify();
-                    CoreKind.chosen().markRestored(store);
+                    DiskState.markRestored(store);
                 }
                 // It keeps its format, which tells the first start what to convert.
                 PrivateFiles.write(folder.resolve(Label.FILE), file -> Files.write(file, label));

@@ -1,12 +1,12 @@
 package org.crosswalk.rocks;
 
+import org.crosswalk.core.storage.Format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.stream.IntStream;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.credentials.PrivateFiles;
 
 /**
@@ -16,9 +16,9 @@ import org.crosswalk.credentials.PrivateFiles;
  */
 record Label(int format, String peer, String keys) {
     static final String FILE = "crosswalk-data";
-    static final int FORMAT = CoreKind.chosen().format();
+    static final int FORMAT = Format.CURRENT;
 
-    private static final int EARLIEST_FORMAT = CoreKind.chosen().earliestFormat();
+    private static final int EARLIEST_FORMAT = Format.EARLIEST;
 
     Label(String peer, String keys) {
         this(FORMAT, peer, keys);

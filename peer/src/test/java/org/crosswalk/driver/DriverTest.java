@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
 import org.crosswalk.credentials.Keyring;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.link.Links;
 import org.crosswalk.link.Sockets;
 import org.crosswalk.network.Network;
@@ -62,7 +62,7 @@ class DriverTest {
                     }
                     return method.invoke(store, arguments);
                 });
-        Engine engine = new ThirdEngine(
+        Engine engine = new PeerEngine(
                 network, new Identity("north", new byte[32], new byte[32], false, 1), store, Limits.USUAL);
         Links links = Links.start(network, "north", new Keyring(Credentials.of(folder, "north")), sockets);
         steps = new Steps(engine.stepSeries(), engine.lastStep(), _ -> {}, meters);

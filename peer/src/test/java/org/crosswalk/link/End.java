@@ -12,7 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Keyring;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.network.Network;
 
 /** One peer's links on real sockets, with a record of what they report. */

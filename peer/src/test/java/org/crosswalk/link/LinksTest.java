@@ -21,7 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.logging.Logger;
 import org.crosswalk.credentials.Credentials;
 import org.crosswalk.credentials.Issuer;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.network.Network;
 import org.crosswalk.process.Bundle;
 import org.crosswalk.process.TestNetwork;

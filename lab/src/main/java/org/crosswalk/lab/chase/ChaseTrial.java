@@ -17,7 +17,7 @@ import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Scene;
-import org.crosswalk.lab.simulation.check.ThirdCore;
+import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.check.Violation;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -50,7 +50,7 @@ final class ChaseTrial implements Observer {
             ChaseTrial trial = new ChaseTrial(played, isLarge);
             Finding finding = trial.play();
             if (isAlsoSequential && finding.equals(Finding.EQUAL)) {
-                new ThirdCore(new Scene(trial.network, trial.cluster)).settled(0);
+                new Insides(new Scene(trial.network, trial.cluster)).settled(0);
             }
             return finding;
         } catch (Violation violation) {

@@ -14,12 +14,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.lab.costs.Costs.Count;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -37,7 +37,7 @@ public final class Bench {
 
     private final byte[] networkKey;
     private final Function<String, byte[]> peerKeys;
-    private final Map<String, ThirdEngine> engines = new TreeMap<>();
+    private final Map<String, PeerEngine> engines = new TreeMap<>();
     private final Map<String, CountingStore> stores = new HashMap<>();
     private final Map<String, Long> wakeAtMs = new TreeMap<>();
     private final Map<Long, Consumer<Outcome>> clients = new HashMap<>();
@@ -59,11 +59,11 @@ public final class Bench {
     }
 
     /** Those of the peers that are not retired, by name. */
-    public Map<String, ThirdEngine> engines() {
+    public Map<String, PeerEngine> engines() {
         return Collections.unmodifiableMap(engines);
     }
 
-    public ThirdEngine engine(String name) {
+    public PeerEngine engine(String name) {
         return requireNonNull(engines.get(name), name);
     }
 
@@ -80,7 +80,7 @@ public final class Bench {
             Identity identity = new Identity(name, networkKey, peerKeys.apply(name), false, 1 + lastNumber);
             engines.put(
                     name,
-                    new ThirdEngine(
+                    new PeerEngine(
                             network, identity, store(name), Limits.USUAL, ThreadCoroutine::new, (_, _) -> Legacy.NONE));
             costs.add(Count.CLAIMS, engine(name).claimsSent());
             wake(name);
@@ -177,7 +177,7 @@ public final class Bench {
     }
 
     private Ready turn(String name) {
-        ThirdEngine engine = engine(name);
+        PeerEngine engine = engine(name);
         long claims = engine.claimsSent();
         long bytes = THREAD.getCurrentThreadAllocatedBytes();
         long beganNanos = THREAD.getCurrentThreadCpuTime();

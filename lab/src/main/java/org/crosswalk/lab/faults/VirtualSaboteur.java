@@ -1,5 +1,6 @@
 package org.crosswalk.lab.faults;
 
+import org.crosswalk.core.lineage.DiskState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -8,7 +9,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -123,7 +123,7 @@ final class VirtualSaboteur {
 
     private static MemoryStore backUp(Host host) {
         MemoryStore backup = host.disk().copy();
-        CoreKind.chosen().markRestored(backup);
+        DiskState.markRestored(backup);
         return backup;
     }
 

@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -30,7 +29,7 @@ final class Setting {
     private final List<Copy> copies = new ArrayList<>();
     private final Set<Mode> modes = new HashSet<>(List.of(Mode.values()));
 
-    private final Map<CoreKind, String> gaps = new EnumMap<>(CoreKind.class);
+    private Optional<String> gap = Optional.empty();
 
     Phrases phrases() {
         Phrases phrases = new Phrases();
@@ -45,15 +44,14 @@ final class Setting {
         phrases.add(
                 Phrases.NAMES + " (?:is|are) copied",
                 (head, body) -> Sentence.names(head.group(1)).forEach(table -> addCopies(table, body)));
-        phrases.add("known gap", (_, body) -> gaps.put(CoreKind.SECOND, body));
-        phrases.add("third core gap", (_, body) -> gaps.put(CoreKind.THIRD, body));
+        phrases.add("known gap", (_, body) -> gap = Optional.of(body));
         phrases.add("only in virtual time", (_, _) -> modes.remove(Mode.PROCESSES));
         phrases.add("only on processes", (_, _) -> modes.remove(Mode.VIRTUAL_TIME));
         return phrases;
     }
 
     Optional<String> knownGap() {
-        return Optional.ofNullable(gaps.get(CoreKind.chosen()));
+        return gap;
     }
 
     boolean runsOn(Mode mode) {

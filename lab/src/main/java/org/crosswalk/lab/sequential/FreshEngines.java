@@ -11,10 +11,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosswalk.core.engine.LateStarts;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
 import org.crosswalk.network.Edition;
@@ -106,7 +106,7 @@ public final class FreshEngines {
     }
 
     private void enter(String origin, Tau stamp, byte[] entry) {
-        if (bench.engines().get(origin) instanceof ThirdEngine engine) {
+        if (bench.engines().get(origin) instanceof PeerEngine engine) {
             engine.enter(stamp, entry);
             bench.wake(origin);
             bench.settle();

@@ -1,12 +1,12 @@
 package org.crosswalk.lab.serial;
 
+import org.crosswalk.core.lineage.DiskState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.simulation.check.Scene;
@@ -63,7 +63,7 @@ final class RandomFaults {
             case 10 -> host.skewClock(random.nextInt(20_000) - 10_000);
             case 11 -> {
                 MemoryStore backup = host.disk().copy();
-                CoreKind.THIRD.markRestored(backup);
+                DiskState.markRestored(backup);
                 backups.put(host, backup);
             }
             default -> host.restore(backups.getOrDefault(host, new MemoryStore()));

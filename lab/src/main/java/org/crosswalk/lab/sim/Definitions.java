@@ -1,7 +1,6 @@
 package org.crosswalk.lab.sim;
 
 import java.util.Collection;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.network.Edition;
 import org.crosswalk.network.Network;
 
@@ -17,7 +16,7 @@ final class Definitions {
 
     /** What a host is opened with. A definition that names its edition stays as it is. */
     Network inForce(Network next) {
-        if (CoreKind.chosen() == CoreKind.SECOND || next.edition() != null) {
+        if (next.edition() != null) {
             return next;
         }
         if (hosts.stream().noneMatch(Host::hasRun)) {

@@ -1,20 +1,19 @@
 package org.crosswalk.lab.sim;
 
+import org.crosswalk.core.upgrade.Engines;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.upgrade.Conversion;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
-import org.crosswalk.engine.SecondEngine;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Store;
 import org.crosswalk.value.Tau;
@@ -32,7 +31,6 @@ public final class Host {
     private final Schedule schedule;
     private final Timing timing;
     private final Map<String, Link> links = new TreeMap<>();
-    private CoreKind core = CoreKind.chosen();
     private Network network;
     private Reader reader;
     private MemoryStore disk = new MemoryStore();
@@ -99,14 +97,9 @@ public final class Host {
         return peerKey.clone();
     }
 
-    /** For judges of the second core's insides. */
-    public SecondEngine second() {
-        return (SecondEngine) engine();
-    }
-
-    /** For judges of the third core's insides. */
-    public ThirdEngine third() {
-        return (ThirdEngine) engine();
+    /** For judges of the core's insides. */
+    public PeerEngine core() {
+        return (PeerEngine) engine();
     }
 
     /** For reading its status, holds and explanations. The peer must be up. */
@@ -148,7 +141,7 @@ public final class Host {
             if (Picture.hasServed(disk)) {
                 Picture.drop(disk);
             }
-            engine = core.open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
+            engine = Engines.open(network, identity, disk, timing.limits(), ThreadCoroutine::new);
         } catch (MemoryStore.Full _) {
             failed();
             return;
@@ -192,17 +185,11 @@ public final class Host {
         reader.redefined(other.peer(name));
     }
 
-    /** Takes effect when it next starts. */
-    public void runOn(CoreKind other) {
-        core = other;
-    }
-
-    /** Stops the peer, and gives it the third core and a disk that is converted from this old one. */
+    /** Stops the peer, and gives it a disk that is converted from this old one. */
     public void upgrade(Store old) {
         MemoryStore converted = new MemoryStore();
         Conversion.convert(old, new Plan(network, name, networkKey, peerKey), converted);
         restore(converted);
-        core = CoreKind.THIRD;
     }
 
     /** From its next start on, a recovery does not wait for these former neighbours. */

@@ -1,7 +1,7 @@
 package org.crosswalk.lab.sim;
 
 import java.util.List;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.protocol.Step;
 
 /** Sees what a cluster does, as it happens. Whatever it throws ends the run. */

@@ -2,7 +2,7 @@ package org.crosswalk.lab.sim;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.network.Peer;
 import org.crosswalk.protocol.Step;
 

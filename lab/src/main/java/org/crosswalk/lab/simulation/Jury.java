@@ -1,7 +1,7 @@
 package org.crosswalk.lab.simulation;
 
 import java.util.List;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.check.Checker;

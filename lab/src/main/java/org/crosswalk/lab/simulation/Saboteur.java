@@ -1,5 +1,6 @@
 package org.crosswalk.lab.simulation;
 
+import org.crosswalk.core.lineage.DiskState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -68,7 +68,7 @@ final class Saboteur {
                     MemoryStore copy = kept.get(kept.size() / 2).copy();
                     // Half of them come by the restore command, and half as a snapshot of the disk would.
                     if (kept.size() % 2 == 0) {
-                        CoreKind.chosen().markRestored(copy);
+                        DiskState.markRestored(copy);
                     }
                     replaceDisk(fault, copy);
                 }
@@ -150,7 +150,7 @@ final class Saboteur {
                 MemoryStore disk = new MemoryStore();
                 if (fault.harm() == Harm.RESTORE_BOTH && !kept.isEmpty() && unanswered(host) == 0) {
                     disk = kept.get((int) (cluster.nowMs() % kept.size())).copy();
-                    CoreKind.chosen().markRestored(disk);
+                    DiskState.markRestored(disk);
                 }
                 struck.put(host, disk);
             }

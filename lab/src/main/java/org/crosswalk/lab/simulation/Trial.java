@@ -4,14 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Checker;
-import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.check.Scene;
-import org.crosswalk.lab.simulation.check.ThirdCore;
+import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Aim;
 import org.crosswalk.lab.simulation.script.AimedEdits;
@@ -21,7 +19,6 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
-import org.crosswalk.lab.simulation.second.SecondCore;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Status;
 
@@ -42,10 +39,7 @@ final class Trial {
         cluster =
                 new Cluster(network, plan.seed(), Timing.drawn(new SplittableRandom(~plan.seed())), new Jury(checkers));
         scene = new Scene(network, cluster);
-        Insides insides = switch (CoreKind.chosen()) {
-            case SECOND -> new SecondCore(scene);
-            case THIRD -> new ThirdCore(scene);
-        };
+        Insides insides = new Insides(scene);
         checkers.addAll(Checker.all(scene, insides));
         clients = new Clients(network, cluster, scene.attempts(), checkers);
         saboteur = new Saboteur(network, cluster, scene.attempts(), insides);

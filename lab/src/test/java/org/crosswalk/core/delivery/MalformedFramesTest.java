@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -135,6 +135,6 @@ class MalformedFramesTest {
 
     private static Engine engine(String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new ThirdEngine(NETWORK, identity, new MemoryStore(), Limits.USUAL);
+        return new PeerEngine(NETWORK, identity, new MemoryStore(), Limits.USUAL);
     }
 }

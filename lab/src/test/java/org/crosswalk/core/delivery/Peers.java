@@ -12,12 +12,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
@@ -47,7 +47,7 @@ final class Peers {
         private Peer(String name, Limits limits) {
             this.name = name;
             Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-            engine = new ThirdEngine(network, identity, new MemoryStore(), limits);
+            engine = new PeerEngine(network, identity, new MemoryStore(), limits);
         }
 
         void submitGrades(int count) {

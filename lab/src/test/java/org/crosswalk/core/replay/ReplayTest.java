@@ -10,12 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -183,7 +183,7 @@ class ReplayTest {
     /** What an engine logs for random edits of a few rows. */
     private static List<Map.Entry<Tau, byte[]>> log(Random random) {
         MemoryStore store = new MemoryStore();
-        ThirdEngine engine = new ThirdEngine(NETWORK, new Identity("a", KEY, KEY, false, 1), store, Limits.USUAL);
+        PeerEngine engine = new PeerEngine(NETWORK, new Identity("a", KEY, KEY, false, 1), store, Limits.USUAL);
         for (int request = 0; request < 80; request++) {
             engine.submit(request, null, List.of(edit(random)));
             engine.turn(request, 1_893_456_000_000L + request);

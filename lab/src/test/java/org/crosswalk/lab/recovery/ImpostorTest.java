@@ -6,13 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.crosswalk.completion.Limits;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
-import org.crosswalk.engine.SecondEngine;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.upgrade.Engines;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
@@ -150,7 +150,7 @@ class ImpostorTest {
 
     private static Engine engine(Network network, String name) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new SecondEngine(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
+        return Engines.open(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
     }
 
     private static Network network(String mappings) {

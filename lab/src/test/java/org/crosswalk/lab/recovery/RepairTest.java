@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Value;

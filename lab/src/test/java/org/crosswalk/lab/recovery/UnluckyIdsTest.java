@@ -1,11 +1,11 @@
 package org.crosswalk.lab.recovery;
 
+import org.crosswalk.core.lineage.DiskState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.cores.CoreKind;
 import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
@@ -65,7 +65,7 @@ class UnluckyIdsTest {
         cluster.runUntilQuiet();
         MemoryStore backup = laptop.disk().copy();
         if (isRestored) {
-            CoreKind.chosen().markRestored(backup);
+            DiskState.markRestored(backup);
         }
         laptop.restore(backup);
         laptop.start();

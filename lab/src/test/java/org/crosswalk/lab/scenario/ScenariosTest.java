@@ -14,7 +14,6 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-@Tag("both")
 class ScenariosTest {
     private static final int SEEDS = 8;
 

@@ -14,7 +14,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Edit;
 import org.crosswalk.protocol.Outcome;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.crosswalk.network.Network;
 import org.crosswalk.protocol.Outcome;
-import org.crosswalk.recovery.Reset;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -32,7 +32,7 @@ class TwinIdsTest {
         laptop.setOffline(true);
         cluster.runUntilQuiet();
         MemoryStore backup = laptop.disk().copy();
-        Reset.markRestored(backup);
+        DiskState.markRestored(backup);
         laptop.restore(backup);
         laptop.skewClock(laterMs);
         laptop.start();

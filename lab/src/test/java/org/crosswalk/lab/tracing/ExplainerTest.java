@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Conflicts;
+import org.crosswalk.core.boundary.Conflicts;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Table;

@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.http.Bodies;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;

@@ -12,7 +12,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.protocol.Status;
 import org.crosswalk.store.Batch;
 import org.crosswalk.value.Tau;

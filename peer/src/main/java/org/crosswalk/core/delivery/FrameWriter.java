@@ -4,7 +4,7 @@ import java.util.List;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Encoder;
 import org.crosswalk.value.Tau;

@@ -26,7 +26,7 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.tracing.Traced;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.request.IdBlocks;
 import org.crosswalk.request.IdMaker;
 import org.crosswalk.request.Memo;

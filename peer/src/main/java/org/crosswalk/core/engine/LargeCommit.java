@@ -6,7 +6,7 @@ import java.util.function.Function;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Holds;
 import org.crosswalk.core.replay.Replay;
-import org.crosswalk.engine.Coroutine;
+import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.protocol.Outcome;
 import org.crosswalk.request.IdMaker;
 import org.crosswalk.store.Batch;

@@ -5,7 +5,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Decoder;

@@ -20,7 +20,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.network.Edition;
 import org.crosswalk.value.Tau;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.crosswalk.core.aliases.Aliases;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
@@ -27,14 +27,14 @@ final class AliasFinder {
     private final Aliases aliases;
     private final Spellings spellings;
     private final PictureRows picture;
-    private final ThirdEngine core;
+    private final PeerEngine core;
     /** A row is known by its parents' aliases, so those come first. */
     private final Deque<Table> tables = new ArrayDeque<>();
 
     private @Nullable List<Value> lastKey;
     private @Nullable Value lastName;
 
-    AliasFinder(Peer peer, Batch batch, PictureRows picture, ThirdEngine core) {
+    AliasFinder(Peer peer, Batch batch, PictureRows picture, PeerEngine core) {
         aliases = new Aliases(batch);
         spellings = new Spellings(batch);
         this.picture = picture;

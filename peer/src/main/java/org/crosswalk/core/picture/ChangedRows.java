@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.core.aliases.Aliases;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Step;
@@ -33,7 +33,7 @@ public final class ChangedRows {
 
     private final Batch batch;
     private final PictureRows picture;
-    private final ThirdEngine core;
+    private final PeerEngine core;
     private final Aliases aliases;
     private final AliasFinder finder;
     private final Deque<Table> tables;
@@ -42,7 +42,7 @@ public final class ChangedRows {
 
     private @Nullable List<Value> lastKey;
 
-    ChangedRows(Peer peer, Batch batch, PictureRows picture, ThirdEngine core) {
+    ChangedRows(Peer peer, Batch batch, PictureRows picture, PeerEngine core) {
         this.batch = batch;
         this.picture = picture;
         this.core = core;

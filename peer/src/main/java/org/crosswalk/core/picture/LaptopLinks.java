@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 
 /**
  * Keeps a campus's laptops from its core until its repair is done. Each then makes a repair of its own, which takes back what has stood in

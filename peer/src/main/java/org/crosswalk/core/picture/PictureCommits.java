@@ -5,7 +5,7 @@ import java.util.List;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.network.Peer;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Edit;

@@ -10,17 +10,17 @@ import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.PictureState.Source;
 import org.crosswalk.core.picture.PictureState.Stage;
 import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.engine.Conflicts;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
-import org.crosswalk.engine.Ready;
+import org.crosswalk.core.boundary.Conflicts;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.network.Mapping;
 import org.crosswalk.network.Network;
 import org.crosswalk.network.Peer;
@@ -52,7 +52,7 @@ public final class PictureEngine implements Engine {
     private final Peer peer;
     private final Batch batch;
     private final PictureState state;
-    private final ThirdEngine core;
+    private final PeerEngine core;
     private final PictureRows rows;
     private final PictureSteps steps;
     private final PictureCommits commits;
@@ -65,7 +65,7 @@ public final class PictureEngine implements Engine {
     private volatile boolean hasServed;
 
     /** The store has a picture. */
-    public PictureEngine(Network network, Identity identity, Store store, Supplier<ThirdEngine> opening) {
+    public PictureEngine(Network network, Identity identity, Store store, Supplier<PeerEngine> opening) {
         batch = new Batch(store);
         state = requireNonNull(PictureState.read(batch));
         peer = network.peer(identity.name());
@@ -98,9 +98,9 @@ public final class PictureEngine implements Engine {
     }
 
     /** A new edition is logged as the core opens. What was typed before it and is not logged yet then needs a repair. */
-    private ThirdEngine open(Supplier<ThirdEngine> opening, Store store) {
+    private PeerEngine open(Supplier<PeerEngine> opening, Store store) {
         long loggedClock = new Meta(batch).lastLogged.clock();
-        ThirdEngine opened = opening.get();
+        PeerEngine opened = opening.get();
         Meta meta = new Meta(batch);
         if (!meta.isRecovering && loggedClock < state.clock && loggedClock < meta.lastLogged.clock()) {
             Wipe.allDerived(store);

@@ -11,7 +11,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;

@@ -12,7 +12,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.engine.Conflicts;
+import org.crosswalk.core.boundary.Conflicts;
 import org.crosswalk.network.Table;
 import org.crosswalk.protocol.Explanation;
 import org.crosswalk.protocol.Status;

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosswalk.core.aliases.AliasEngine;
-import org.crosswalk.core.engine.ThirdEngine;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.picture.PictureEngine;
@@ -14,9 +14,9 @@ import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.engine.Coroutine;
-import org.crosswalk.engine.Engine;
-import org.crosswalk.engine.Identity;
+import org.crosswalk.core.boundary.Coroutine;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.network.Network;
 import org.crosswalk.store.Batch;
 import org.crosswalk.store.Chunks;
@@ -29,7 +29,7 @@ public final class Engines {
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
     public static Engine open(
             Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
-        Supplier<ThirdEngine> core = () -> new ThirdEngine(network, identity, store, limits, coroutines, Remains::new);
+        Supplier<PeerEngine> core = () -> new PeerEngine(network, identity, store, limits, coroutines, Remains::new);
         if (!Picture.isIn(store)) {
             return AliasEngine.around(core.get(), store);
         }

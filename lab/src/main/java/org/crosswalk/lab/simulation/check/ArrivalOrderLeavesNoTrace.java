@@ -2,7 +2,7 @@ package org.crosswalk.lab.simulation.check;
 
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Tables;

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.protocol.Hold;

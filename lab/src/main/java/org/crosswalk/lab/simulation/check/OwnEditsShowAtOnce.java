@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.crosswalk.engine.Engine;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;

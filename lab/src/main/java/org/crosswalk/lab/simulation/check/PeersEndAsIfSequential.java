@@ -15,7 +15,7 @@ record PeersEndAsIfSequential(Scene scene) implements Expectation.Judge {
                 Contrast.of(
                         host.name() + " differs from the sequential run",
                         lives.entrySet(),
-                        host.third().images().entrySet()));
+                        host.core().images().entrySet()));
         scene.count("items compared", lives.size());
     }
 }

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shows that each judge of a quiet network objects to a sabotaged input. An exam is three numbers: id, seat and grade. */
-@Tag("third")
 class ExpectationTest {
     private final Registers registers = new Registers();
     private final Scene scene = new Scene(registers.network, registers.cluster);

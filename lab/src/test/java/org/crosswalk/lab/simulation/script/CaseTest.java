@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
 import java.util.Set;
-import org.crosswalk.plan.Catalogue;
-import org.crosswalk.plan.Plan;
-import org.crosswalk.plan.Term;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.List;
+import org.crosswalk.network.Mapping;
 import org.junit.jupiter.api.Test;
 
 class CaseTest {
@@ -18,11 +18,7 @@ class CaseTest {
         for (long seed = 0; seed < 1_000; seed++) {
             Case drawn = Case.drawn(seed, ALL);
             assertEquals(drawn, Case.drawn(seed, ALL));
-            Catalogue catalogue = new Catalogue(drawn.blueprint().read());
-            assertTrue(
-                    drawn.blueprint().peers().stream()
-                            .anyMatch(peer -> !Plan.of(catalogue, peer).rules().isEmpty()),
-                    drawn::toString);
+            assertFalse(drawn.blueprint().read().mappings().isEmpty(), drawn::toString);
         }
     }
 
@@ -43,12 +39,12 @@ class CaseTest {
     @Test
     void nestedIdsNameOnePlaceholderByAnother() {
         Case drawn = Case.drawn(1, new Menu(ALL.allowed(), Set.of(Feature.NESTED_IDS)));
-        Catalogue catalogue = new Catalogue(drawn.blueprint().read());
-        assertTrue(drawn.blueprint().peers().stream()
-                .flatMap(peer -> Plan.of(catalogue, peer).rules().stream())
-                .flatMap(rule -> rule.key().stream())
-                .anyMatch(key ->
-                        key instanceof Term.Invented outer && outer.arguments().getFirst() instanceof Term.Invented));
+        assertTrue(drawn.blueprint().read().mappings().stream().anyMatch(CaseTest::inventsAKeyBesideAnotherId));
+    }
+
+    private static boolean inventsAKeyBesideAnotherId(Mapping mapping) {
+        List<Integer> bound = mapping.body().stream().flatMap(atom -> atom.terms().stream()).flatMap(term -> term.value().slots().stream()).toList();
+        return mapping.head().stream().anyMatch(atom -> atom.terms().stream().filter(term -> !bound.containsAll(term.value().slots())).map(term -> atom.table().key().contains(term.column())).distinct().count() == 2);
     }
 
     @Test

@@ -1,0 +1,439 @@
+package org.crosswalk.core.engine;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.recovery.Legacy;
+import org.crosswalk.core.recovery.Wipe;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.tracing.Explainer;
+import org.crosswalk.core.tracing.PremiseSearch;
+import org.crosswalk.core.tracing.ReceiptSearch;
+import org.crosswalk.core.boundary.Conflicts;
+import org.crosswalk.core.boundary.Coroutine;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.network.Mapping;
+import org.crosswalk.network.Network;
+import org.crosswalk.network.Table;
+import org.crosswalk.protocol.Dependents;
+import org.crosswalk.protocol.Edit;
+import org.crosswalk.protocol.Explanation;
+import org.crosswalk.protocol.Hold;
+import org.crosswalk.protocol.Outcome;
+import org.crosswalk.protocol.Premises;
+import org.crosswalk.protocol.Receipt;
+import org.crosswalk.protocol.Search;
+import org.crosswalk.protocol.Status;
+import org.crosswalk.protocol.Step;
+import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.request.Memo;
+import org.crosswalk.store.Batch;
+import org.crosswalk.store.Store;
+import org.crosswalk.value.Tau;
+import org.crosswalk.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** One peer. A single thread hands it inputs and then calls {@link #turn}. After any exception it is opened anew. */
+public final class PeerEngine implements Engine {
+    private final Plan plan;
+    private final String definition;
+    private final Identity identity;
+    private final Store store;
+    private final Limits limits;
+    private final BiFunction<Plan, Batch, Legacy> legacy;
+    private final SplittableRandom nonces;
+    private final Submissions submissions;
+    private final Deque<Runnable> inputs = new ArrayDeque<>();
+    private final Map<String, Long> connections = new TreeMap<>();
+    private Core core;
+    private boolean needsLife;
+    private boolean isOffline;
+    private boolean isBusy;
+
+    /** Rows have been written since the last turn. */
+    private boolean hasEntered;
+
+    private long startMs = Long.MIN_VALUE;
+
+    /** It commits even a large transaction in one turn. */
+    public PeerEngine(Network network, Identity identity, Store store, Limits limits) {
+        this(network, identity, store, limits, Coroutine::withoutPauses, (_, _) -> Legacy.NONE);
+    }
+
+    public PeerEngine(
+            Network network,
+            Identity identity,
+            Store store,
+            Limits limits,
+            Function<Runnable, Coroutine> coroutines,
+            BiFunction<Plan, Batch, Legacy> legacy) {
+        this.legacy = legacy;
+        this.identity = identity;
+        this.store = store;
+        this.limits = limits;
+        plan = TakenEdition.planFor(network, identity, new Batch(store));
+        definition = network.since().clock() + "-" + Long.toHexString(plan.atlas.numbers.fingerprint());
+        nonces = new SplittableRandom(identity.nonce());
+        submissions = new Submissions(identity, nonces::nextLong, coroutines);
+        Meta found = new Meta(new Batch(store));
+        isOffline = found.isOffline;
+        open(found.isRecovering
+                || (found.wasBlank && identity.hasRunBefore())
+                || TakenEdition.wasRetired(network, identity.name(), new Batch(store)));
+    }
+
+    private void open(boolean startsOver) {
+        submissions.cancel();
+        if (startsOver) {
+            Wipe.allDerived(store);
+        }
+        needsLife = startsOver;
+        core = new Core(plan, identity, store, limits, nonces.nextLong(), legacy);
+    }
+
+    @Override
+    public void submit(long request, @Nullable String id, List<Edit> edits) {
+        submissions.add(new Submission(request, id, edits));
+    }
+
+    @Override
+    public Optional<Outcome> answerTo(@Nullable String id, List<Edit> edits) {
+        return Optional.ofNullable(core.commits.answerTo(id, edits));
+    }
+
+    @Override
+    public List<Value> reserveIds(Table table, int column, int count) {
+        List<Value> ids = core.ids.reserve(table, column, count, core.editor(), core.batch);
+        core.batch.commit();
+        return ids;
+    }
+
+    @Override
+    public void connected(String neighbour, long connection) {
+        connections.put(neighbour, connection);
+        inputs.add(() -> core.delivery.connected(neighbour, connection));
+    }
+
+    @Override
+    public void disconnected(String neighbour, long connection) {
+        if (connections.remove(neighbour, connection)) {
+            inputs.add(() -> core.delivery.connected(neighbour, -1));
+        }
+    }
+
+    @Override
+    public boolean receive(String neighbour, long connection, byte[] frame) {
+        if (!Long.valueOf(connection).equals(connections.get(neighbour))) {
+            return true;
+        }
+        Runnable input = core.delivery.decode(neighbour, frame);
+        if (input == null) {
+            // The frames that follow it must not be taken either.
+            disconnected(neighbour, connection);
+            return false;
+        }
+        inputs.add(input);
+        return true;
+    }
+
+    @Override
+    public void heardBusy(String neighbour, long connection) {
+        core.delivery.heardBusy(neighbour, connection);
+    }
+
+    @Override
+    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
+        core.delivery.deposits.noteKeys(revocations, keyOf);
+    }
+
+    @Override
+    public void setOffline(boolean offline) {
+        isOffline = offline;
+    }
+
+    /** Does a bounded amount of work, and writes it as one batch. */
+    @Override
+    public Ready turn(long nowMs, long wallMs) {
+        startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
+        long timeMs = nowMs - startMs;
+        boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
+        mustSync |= readInputs(timeMs, wallMs);
+
+        List<Ready.Answer> answers = new ArrayList<>();
+        if (!hasEntered) {
+            submissions.advanceLarge(core, answers);
+        }
+        hasEntered = false;
+        // The last turn of a large commit is long enough.
+        isBusy = !answers.isEmpty() || core.inbound.work();
+        if (answers.isEmpty() && core.recovery.mustStartOver()) {
+            mustSync = true;
+            startOver(timeMs, wallMs);
+        }
+        core.meta.isOffline = isOffline;
+        boolean hasWorked = core.jobs.work();
+        hasWorked |= core.recovery.work();
+        core.show();
+        if (!core.recovery.servesClients()) {
+            core.steps.takeFresh();
+            core.recovery.serveIfCaughtUp();
+        }
+        isBusy |= core.inbound.prepareSteps();
+        submissions.commitSmall(core, answers);
+        if (!answers.isEmpty()) {
+            core.show();
+        }
+        isBusy |= core.holds.tryMore();
+        isBusy |= core.steps.sweep();
+
+        if (core.jobs.isEmpty()) {
+            core.isFollowingEdition = false;
+            core.delivery.withdrawals.settle();
+        }
+        List<Ready.Frame> frames = new ArrayList<>();
+        core.meta.serial = core.replay.serial;
+        long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
+        mustSync |= core.delivery.flush(frames);
+        core.save();
+        List<Step> steps = core.steps.takeFresh();
+        isBusy |= hasWorked || submissions.isDue(core) || core.jobs.isDue();
+        return new Ready(
+                mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
+                steps,
+                answers,
+                frames,
+                nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - timeMs, 0, 60_000)));
+    }
+
+    /** Takes frames. Returns whether it has found itself to be an old copy, and started over. */
+    private boolean readInputs(long timeMs, long wallMs) {
+        boolean hasStartedOver = false;
+        while (!inputs.isEmpty()) {
+            inputs.remove().run();
+            if (core.delivery.isOldCopy() || (core.isRestored && core.delivery.hasMetNeighbour())) {
+                hasStartedOver = true;
+                startOver(timeMs, wallMs);
+            }
+        }
+        return hasStartedOver;
+    }
+
+    private void startOver(long timeMs, long wallMs) {
+        long clock = core.meta.clock;
+        open(true);
+        core.meta.clock = clock;
+        begin(timeMs, wallMs);
+        inputs.clear();
+        connections.forEach(core.delivery::connected);
+    }
+
+    private long wakeAtMs() {
+        long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
+        return core.meta.isRecovering ? wakeAtMs : Longs.min(wakeAtMs, core.gate.wakeAtMs(), core.recovery.wakeAtMs());
+    }
+
+    private boolean begin(long timeMs, long wallMs) {
+        core.delivery.begin(timeMs, wallMs);
+        core.gate.beginTurn(timeMs, core.meta.isRecovering);
+        if (!needsLife) {
+            return false;
+        }
+        needsLife = false;
+        core.meta.clock = core.meta.life = Math.max(core.meta.clock + 1, Tau.clockAt(wallMs));
+        return true;
+    }
+
+    public boolean hasRoomForCommit() {
+        return Submissions.hasRoom(core);
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    /** Whether a neighbour has given back a transaction that its log lacked. */
+    public boolean hasGotOwnEntry() {
+        return core.delivery.deposits.hasGotOwnEntry();
+    }
+
+    public boolean isRecovering() {
+        return core.meta.isRecovering;
+    }
+
+    /** No wave before this one waits here. */
+    public Tau firstHidden() {
+        return core.gate.firstHidden();
+    }
+
+    @Override
+    public void close() {
+        submissions.cancel();
+    }
+
+    @Override
+    public void took(long ms) {
+        core.delivery.took(ms);
+    }
+
+    /** For the serial check, between turns. */
+    public void enter(Tau stamp, byte[] logged) {
+        enter(stamp, Change.readEntry(plan, stamp, logged), null);
+    }
+
+    /** Between turns: runs an own transaction that has been acknowledged already. Its stamp is after all that are logged. */
+    public void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
+        core.commits.enter(stamp, changes, memo);
+        hasEntered = true;
+    }
+
+    /** For the serial check: each row's image as mappings read it, hidden kinds too. */
+    public Map<List<Object>, Object> images() {
+        Map<List<Object>, Object> images = new HashMap<>();
+        plan.rels.forEach(rel -> core.rows
+                .page(rel, null, Integer.MAX_VALUE)
+                .forEach(row -> images.compute(
+                        List.of(rel.index, row.key), (_, _) -> row.state().describe(rel))));
+        return images;
+    }
+
+    /** For the upgrade's check: the row that an edit with this key would find, or null. */
+    public @Nullable List<Value> find(Table table, List<Value> key) {
+        return core.editor().get(table, key);
+    }
+
+    /** For measurements. */
+    public long claimsSent() {
+        return core.claimsSent;
+    }
+
+    @Override
+    public Status status() {
+        boolean isIdle = !isBusy
+                && submissions.isEmpty()
+                && inputs.isEmpty()
+                && core.jobs.isEmpty()
+                && core.delivery.isIdle()
+                && (core.meta.isRecovering || (core.gate.isIdle() && core.recovery.servesClients()));
+        return new Status(
+                identity.name(),
+                core.recovery.servesClients() ? "ready" : "recovering",
+                core.recovery.waitingFor(),
+                definition,
+                core.delivery.behind(),
+                core.delivery.ahead(),
+                core.isFollowingEdition,
+                isOffline,
+                core.holds.count() + core.gate.count(),
+                core.meta.placeholders,
+                explainer().collisions(core.recovery.repeatedRequests()),
+                explainer().orphans(),
+                core.replay.stopped(),
+                core.delivery.deposits.onOneDisk(),
+                core.delivery.deposits.lostWith(),
+                isIdle,
+                core.delivery.activity() + core.replay.serial + core.meta.lastStep,
+                core.delivery.status());
+    }
+
+    @Override
+    public List<Hold> held(@Nullable String afterCursor, int limit) {
+        SortedMap<Tau, Hold> holds = new TreeMap<>();
+        Tau after = afterCursor == null ? Tau.NONE : Tau.parse(afterCursor);
+        core.holds.list(after, limit, holds);
+        core.gate.list(after, limit, holds);
+        return holds.values().stream().limit(limit).toList();
+    }
+
+    @Override
+    public Explanation why(Table table, List<Value> key) {
+        return core.meta.isRecovering
+                ? new Explanation(table, key, null, List.of(), List.of())
+                : explainer().why(table, key);
+    }
+
+    @Override
+    public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
+        return Optional.of(new DependentRows(core, plan.rel(table.name()), mappings).after(after));
+    }
+
+    @Override
+    public Conflicts conflicts(Table table, @Nullable List<Value> afterKey) {
+        return core.meta.isRecovering
+                ? new Conflicts(List.of(), 0, null)
+                : explainer().conflicts(table, afterKey);
+    }
+
+    @Override
+    public Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers) {
+        return new ReceiptSearch(core.traced(), transaction, carriers);
+    }
+
+    @Override
+    public Search<Premises> premises(TransactionId transaction, Mapping mapping, List<List<Long>> witnesses) {
+        return new PremiseSearch(core.traced(), transaction, mapping, witnesses);
+    }
+
+    private Explainer explainer() {
+        return new Explainer(core.traced());
+    }
+
+    @Override
+    public long stepSeries() {
+        return core.meta.series;
+    }
+
+    @Override
+    public LongUnaryOperator streamSeries() {
+        return core.runs.seriesOfSteps();
+    }
+
+    @Override
+    public long clock() {
+        return core.meta.clock;
+    }
+
+    @Override
+    public long lastStep() {
+        return core.meta.lastStep;
+    }
+
+    @Override
+    public Optional<List<Step>> steps(long after, int limit) {
+        return core.steps.after(after, limit);
+    }
+
+    @Override
+    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
+        return core.steps.part(step, place);
+    }
+
+    @Override
+    public void forgetSteps(long upTo) {
+        core.steps.forget(upTo);
+    }
+
+    @Override
+    public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
+        return core.meta.isRecovering
+                ? List.of()
+                : new VisiblePages(core.rows, core.visibility).page(plan.rel(table.name()), afterKey, limit);
+    }
+}
