@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.util.stream.Stream;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 
 /** The core does no I/O and has no clock, threads or chance of its own, which is why a seed can replay it. */

@@ -23,7 +23,7 @@ import javax.tools.JavaCompiler;
 import javax.tools.JavaFileObject;
 import javax.tools.StandardJavaFileManager;
 import javax.tools.ToolProvider;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,7 +42,7 @@ class TauComparisonTest {
     void suchAComparisonIsFound(@TempDir Path folder) throws IOException {
         Files.writeString(folder.resolve("Wrong.java"), """
             class Wrong {
-                boolean differ(org.crosswalk.value.Tau tau) {
+                boolean differ(org.crosswalk.model.value.Tau tau) {
                     return tau != null && tau != tau.txn();
                 }
             }

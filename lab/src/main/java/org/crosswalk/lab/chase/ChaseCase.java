@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
 
 /**
  * Rules, and the transactions of the source. Each inserts those of its facts that are not there, and deletes the others.

@@ -16,15 +16,15 @@ import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.check.Insides;
+import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.check.Violation;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** Plays one case on real engines. */
 final class ChaseTrial implements Observer {

@@ -14,17 +14,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.driver.ThreadCoroutine;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.host.driver.ThreadCoroutine;
 import org.crosswalk.lab.costs.Costs.Count;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.store.Store;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** Engines in one thread, on stores that count. All take their turns together every 10 virtual milliseconds, and frames take no time. */

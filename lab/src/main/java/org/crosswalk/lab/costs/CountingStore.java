@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.lab.costs.Costs.Count;
-import org.crosswalk.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** A store in memory that counts its use, and never fails. */

@@ -3,7 +3,7 @@ package org.crosswalk.lab.costs;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** Work whose cost must not grow with what has come before it. Unless a case says otherwise, all exams are of the course 1. */

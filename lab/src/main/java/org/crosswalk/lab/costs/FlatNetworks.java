@@ -2,8 +2,8 @@ package org.crosswalk.lab.costs;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
 
 /** The small networks of the {@link FlatCase}s. All values are integers, and the edits begin at the peer a unless a case says otherwise. */
 final class FlatNetworks {

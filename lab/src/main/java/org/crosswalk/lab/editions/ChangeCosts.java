@@ -9,13 +9,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.core.meaning.Concern;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.definition.Laptop;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.definition.Sources;
+import org.crosswalk.host.definition.Laptop;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.definition.Sources;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Changes grading week's network around its first campus, and counts who does what. */

@@ -6,12 +6,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /** Random changes of a running network's definition, which reach its peers at random times. */
 public final class Editions {

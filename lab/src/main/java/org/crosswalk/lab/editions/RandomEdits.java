@@ -17,10 +17,10 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosswalk.definition.Laptop;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.definition.Sources;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.Laptop;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.definition.Sources;
+import org.crosswalk.model.network.Network;
 
 /** Edits the files of a drawn network at random. It begins with only a part of that network, so that there is something to add. */
 final class RandomEdits {

@@ -7,7 +7,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Patience;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Outcome;
 
 /** Makes one campus's entries, one after the other. It sends each again, under the same id, until it has an answer. */
 final class Clerk {

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /** Promise 5. While a campus and the next are unharmed, its sheets show there in time, whatever befalls the others. */
 record ConnectedPeersGoOn(long withinMs) implements Checker {

@@ -7,10 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /**
  * One transaction that a clerk sends. Each also writes its number to the origin's tally, which no mapping reads.

@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.crosswalk.lab.process.Follower;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /** All that the clients sent and read, and all that was done to the peers. Times are from one steady clock. */
 final class Logbook implements Follower.Listener {

@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's copy of a peer that is too large to judge from scratch after each step, so it judges what a step touches. */

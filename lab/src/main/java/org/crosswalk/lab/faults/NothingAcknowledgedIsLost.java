@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /**
  * Promise 1. An origin shows each entry from its acknowledgement on, and gives no id twice. A lost disk takes no more

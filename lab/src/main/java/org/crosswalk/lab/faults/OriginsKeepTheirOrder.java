@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /**
  * Promise 2. No earlier entry replaces a later one, each step names the entries that it shows, and whatever an origin

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Promise 5. Soon after the last fault, the tables and holds are those that the acknowledged entries alone dictate. */
 record PeersConverge(long withinMs) implements Checker {

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /**
  * Promises 2 and 3, for the cell that several campuses edit. No step takes a remark back to an earlier one, an own remark shows

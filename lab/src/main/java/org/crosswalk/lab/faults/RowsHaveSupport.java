@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /**
  * Promise 4. Each grade is exactly as a clerk had sent it, never its rounded echo, and shows only where mappings lead. A

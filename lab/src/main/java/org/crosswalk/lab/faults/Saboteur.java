@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.model.api.Status;
 
 /** Harms peers, with each kind of harm in turn, and mends each fault after a while. Several threads may share it. */
 final class Saboteur {

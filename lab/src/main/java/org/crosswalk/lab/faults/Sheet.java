@@ -2,7 +2,7 @@ package org.crosswalk.lab.faults;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package org.crosswalk.lab.faults;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /**
  * What a tangled {@link Ring} adds to the pattern of campus 0:

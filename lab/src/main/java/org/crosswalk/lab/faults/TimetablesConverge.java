@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Promises 3 to 5. In the end each course and section has its real id if there is one, and the flags follow the remarks. */

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /**
  * Promises 2 and 3. In every view the seats, rosters and rooms are just those of the sheets that show, although they come by

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Promise 2. In every view a sheet has all its grades, from the same entry, and its sitting where there should be one. */
 record TransactionsAreWhole() implements Checker {

@@ -18,8 +18,8 @@ import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Status;
 
 /**
  * One run of the fault test: load and faults for a while, then calm until the network is at rest.

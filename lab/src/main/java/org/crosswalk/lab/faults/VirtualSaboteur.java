@@ -1,6 +1,5 @@
 package org.crosswalk.lab.faults;
 
-import org.crosswalk.core.lineage.DiskState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;

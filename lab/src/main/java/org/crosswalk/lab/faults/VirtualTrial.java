@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
 
 /** The load of a {@link Trial} in virtual time, where a run repeats exactly and a killed peer may lose its unsynced writes. */
 final class VirtualTrial implements Observer {

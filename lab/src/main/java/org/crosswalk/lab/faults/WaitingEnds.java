@@ -1,7 +1,7 @@
 package org.crosswalk.lab.faults;
 
 import java.util.function.Consumer;
-import org.crosswalk.protocol.Hold;
+import org.crosswalk.model.api.Hold;
 
 /** Promises 2 and 5. Nothing is listed as waiting for a peer unless there is a fault, or was one a short while before. */
 record WaitingEnds(long withinMs) implements Checker {

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
 
 /** Draws one campus's entries, and writes down what becomes of them. */
 final class Workload {

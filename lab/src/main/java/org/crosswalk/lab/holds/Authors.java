@@ -19,8 +19,8 @@ import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Item;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -13,8 +13,8 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.lab.sequential.Snapshot;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the constraints that a reading breaks, and who is to be held for each. */

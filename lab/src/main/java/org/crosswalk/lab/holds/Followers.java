@@ -18,7 +18,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions that show although they need a held one. */

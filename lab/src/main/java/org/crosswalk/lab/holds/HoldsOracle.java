@@ -15,7 +15,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Judges what one peer of a quiet network shows and holds. */
 public final class HoldsOracle {

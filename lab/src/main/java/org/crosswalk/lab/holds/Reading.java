@@ -10,7 +10,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** What a reader of one peer sees under a set of holds: the same rules, applied to the other inputs. */
 final class Reading {

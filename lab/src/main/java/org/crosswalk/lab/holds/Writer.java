@@ -3,7 +3,7 @@ package org.crosswalk.lab.holds;
 import java.util.Comparator;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.lab.sequential.Input;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * What can be held: a transaction, or what has come back of an own one.

@@ -6,16 +6,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.crosswalk.client.EditJson;
-import org.crosswalk.json.Json;
-import org.crosswalk.json.ValueJson;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
+import org.crosswalk.host.client.EditJson;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.ValueJson;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of the API's JSON: it writes edits, and reads rows, steps and holds. */

@@ -16,11 +16,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.crosswalk.credentials.Issuer;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one peer's stream of changes for as long as a test lasts, resuming it whenever it breaks. */

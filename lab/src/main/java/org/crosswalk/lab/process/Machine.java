@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.crosswalk.rocks.Backups;
+import org.crosswalk.host.rocks.Backups;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's process and its data folder. */
@@ -150,6 +150,6 @@ public final class Machine {
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
-                "org.crosswalk.cli.Main");
+                "org.crosswalk.tools.cli.Main");
     }
 }

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Value;
 
 /** What the mappings give when each is run once, as a plain query, on the tables that its source shows. */
 final class Implied {

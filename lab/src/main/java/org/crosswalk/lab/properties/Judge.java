@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Holds one turn against what the promises say to a client. Each objection is a {@link Broken}. */
 final class Judge {

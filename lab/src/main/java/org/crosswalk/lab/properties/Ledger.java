@@ -5,7 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.Set;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** What the clients have done, as far as it bears on what they may read. */
 final class Ledger {

@@ -2,8 +2,8 @@ package org.crosswalk.lab.properties;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** One edit, in the terms of a {@link Reading}. An undo takes back the move before it, and has that one's row. */
 record Move(Kind kind, RowName row, Map<Integer, Value> cells) {

@@ -8,11 +8,11 @@ import java.util.TreeMap;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Makes moves on real engines, lets the network come to rest after each, and has it judged. */

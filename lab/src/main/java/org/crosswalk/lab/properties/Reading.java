@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 
 /**
  * Draws moves from what the peers show. Columns that are {@code NOT NULL} name things and have two values, so rows meet often.

@@ -1,8 +1,8 @@
 package org.crosswalk.lab.properties;
 
 import java.util.List;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** A row as a person would name it: by its code where it has a surrogate id, so that filling in an id renames nothing. */
 record RowName(String peer, Table table, List<Value> key) {

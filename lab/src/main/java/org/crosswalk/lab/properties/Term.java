@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.crosswalk.lab.scenario.Scenario;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** What one seed plays on one network: in a third of the seeds, each peer accepts the deletes of those that send to it. */

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Writes what is played as the sentences of a scenario. */
 final class Transcript {

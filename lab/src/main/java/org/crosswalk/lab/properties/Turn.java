@@ -6,7 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** One move, with what was read and what the mappings implied before and after it. */
 record Turn(Move move, Reading before, Implied impliedBefore, Reading after, Implied implied) {

@@ -7,16 +7,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.client.ApiException;
-import org.crosswalk.client.PeerClient;
-import org.crosswalk.credentials.Issuer;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.json.Json;
+import org.crosswalk.host.client.ApiException;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.json.Json;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Folders;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** A chain of Crosswalk peers, which talk to each other directly and are used through the HTTP API. */
 final class Crosswalk implements Chain.Severable {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Values;
 
 /** All rows and holds of a network, each as a line of text, which is the same in every release. */
 record Contents(SortedSet<String> lines) {

@@ -15,14 +15,14 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Plays a scenario on engines in virtual time. Even seeds have usual delays, and must converge in ten seconds. */

@@ -9,8 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /**
  * Rows as a scenario expects them, in any order. "?" is any placeholder, and "?name" is a certain one: it stays the

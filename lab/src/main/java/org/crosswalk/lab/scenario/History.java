@@ -8,7 +8,7 @@ import java.util.Map;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Keeps each peer's steps, and checks the schema after every one. Streams of real peers call it from their threads. */
 final class History implements Observer {

@@ -8,9 +8,9 @@ import java.util.regex.MatchResult;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** The sentences that say what a peer's readers could see on the way, since the last "from here on". */
 final class HistoryExpectations {

@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.process.Fleet;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** One scenario file. A failure is an {@link AssertionError} that names the line, what it expected and what there was. */
 public final class Scenario {

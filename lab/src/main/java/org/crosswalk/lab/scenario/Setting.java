@@ -3,7 +3,6 @@ package org.crosswalk.lab.scenario;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,9 +12,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 
 /** What the opening sentences of a scenario say: its peers, their trust and the mappings. */
 final class Setting {

@@ -10,10 +10,10 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The sentences that say what a peer shows, holds and reports. All but "at once" wait for the network to settle. */

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** Judges an upgrade at each point of a recording: by what the old release held there, and by the rest of the scenario. */
 final class UpgradeJudge {

@@ -15,13 +15,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario that begins with the disks that an old release had before some sentence. */

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.crosswalk.network.Table;
+import org.crosswalk.model.network.Table;
 
 /** The body of a sentence, read word by word. A quoted text is one word. */
 final class Words {

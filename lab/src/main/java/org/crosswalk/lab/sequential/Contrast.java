@@ -8,7 +8,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Says how two collections differ. */

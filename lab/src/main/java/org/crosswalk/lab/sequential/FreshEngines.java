@@ -10,18 +10,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.engine.LateStarts;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.lab.costs.Costs;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /** New engines, on perfect links, that have run a log one transaction at a time. */
 public final class FreshEngines {

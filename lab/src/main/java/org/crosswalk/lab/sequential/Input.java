@@ -1,7 +1,7 @@
 package org.crosswalk.lab.sequential;
 
 import org.crosswalk.core.meaning.Claim;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

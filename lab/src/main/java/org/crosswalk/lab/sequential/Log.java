@@ -15,13 +15,13 @@ import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /** The transactions that a cluster's peers have logged, read off their disks, with all that is needed to run them again. */
 public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entries) {

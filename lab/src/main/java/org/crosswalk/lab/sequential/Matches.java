@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Follows the matches that say counted claims. One that starts in the round in which an equal one ends takes that one's place, so its receiver

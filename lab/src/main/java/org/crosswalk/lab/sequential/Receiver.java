@@ -19,7 +19,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** One peer's items after each transaction, as a function of its inputs. It has no indexes and no store. */
 public final class Receiver {

@@ -24,8 +24,8 @@ import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Runs a log one transaction at a time, in synchronous rounds, and steps every speaker of a changed peer by brute force. It has no timelines of

@@ -11,9 +11,9 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** One peer's items at one moment. Each search looks at all of them. */
 public final class Snapshot implements World {

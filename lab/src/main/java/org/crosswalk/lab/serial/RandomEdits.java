@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** Edits of a registry, drawn from what it shows. Keys are few, so rows meet often. */
 record RandomEdits(Random random, Tables shown, int peers) {

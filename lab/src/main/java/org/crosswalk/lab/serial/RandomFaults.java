@@ -1,12 +1,12 @@
 package org.crosswalk.lab.serial;
 
-import org.crosswalk.core.lineage.DiskState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.simulation.check.Scene;

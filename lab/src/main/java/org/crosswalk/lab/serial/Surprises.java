@@ -15,9 +15,9 @@ import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sequential.SequentialRun;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.check.Scene;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Network;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /** Counts and prints what changes of definition do that their user might not expect. None of it fails a run. */
 record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) implements FreshEngines.Redefinition {

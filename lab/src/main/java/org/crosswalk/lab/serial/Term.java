@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.editions.Editions;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
@@ -19,10 +19,10 @@ import org.crosswalk.lab.simulation.check.Checker;
 import org.crosswalk.lab.simulation.check.Expectation;
 import org.crosswalk.lab.simulation.check.ReadsKeepTheSchema;
 import org.crosswalk.lab.simulation.check.Scene;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** One run: edits and faults without a pause, and then the simulator's judges of a quiet network. */

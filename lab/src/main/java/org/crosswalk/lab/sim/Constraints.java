@@ -5,11 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.ValueException;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
+import org.crosswalk.model.value.Values;
 
 /** Judges whole tables against their schema, from scratch. It shares only the evaluation of expressions with a peer. */
 public final class Constraints {

@@ -1,8 +1,8 @@
 package org.crosswalk.lab.sim;
 
 import java.util.Collection;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
 
 /** Does for a cluster what {@code apply} does for a folder: it puts the definitions that hosts are given into one line of editions. */
 final class Definitions {

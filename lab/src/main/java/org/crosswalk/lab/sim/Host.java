@@ -1,22 +1,22 @@
 package org.crosswalk.lab.sim;
 
-import org.crosswalk.core.upgrade.Engines;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
-import org.crosswalk.core.engine.PeerEngine;
-import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.picture.Picture;
-import org.crosswalk.core.upgrade.Conversion;
-import org.crosswalk.driver.ThreadCoroutine;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.engine.PeerEngine;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.core.upgrade.Conversion;
+import org.crosswalk.core.upgrade.Engines;
+import org.crosswalk.host.driver.ThreadCoroutine;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Store;
+import org.crosswalk.core.store.Store;
 import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that keeps no more than {@link Store} promises. */

@@ -2,7 +2,7 @@ package org.crosswalk.lab.sim;
 
 import java.util.List;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Sees what a cluster does, as it happens. Whatever it throws ends the run. */
 public interface Observer {

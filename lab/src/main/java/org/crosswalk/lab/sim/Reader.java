@@ -3,8 +3,8 @@ package org.crosswalk.lab.sim;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.network.Peer;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
 
 /** Follows one peer's steps across restarts, and fails if one is skipped, repeated, or shown and then lost. */
 final class Reader {

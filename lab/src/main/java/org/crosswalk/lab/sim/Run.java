@@ -7,11 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.core.picture.PictureEngine;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a peer's process: it drives an engine, and carries out each turn once the disk has caught up. */

@@ -8,10 +8,10 @@ import org.crosswalk.lab.simulation.check.Checker;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 
 /** Sends transactions as a careful client does: under an id, again and again, until each is committed or refused. */
 record Clients(Network network, Cluster cluster, List<Attempt> attempts, List<Checker> checkers) {

@@ -12,13 +12,13 @@ import java.util.TreeMap;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.network.Trust;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Value;
 
 /** Definitions that differ and mean the same, so that every checker holds across a change. */
 final class Editions {

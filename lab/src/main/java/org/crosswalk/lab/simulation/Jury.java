@@ -5,7 +5,7 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.check.Checker;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Passes what a cluster does to every checker. */
 record Jury(List<Checker> checkers) implements Observer {

@@ -1,6 +1,5 @@
 package org.crosswalk.lab.simulation;
 
-import org.crosswalk.core.lineage.DiskState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -15,7 +15,7 @@ import org.crosswalk.lab.simulation.check.Attempt;
 import org.crosswalk.lab.simulation.check.Insides;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Harm;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** Begins faults, and ends each when its time is up. One that cannot happen just then is skipped. */
 final class Saboteur {

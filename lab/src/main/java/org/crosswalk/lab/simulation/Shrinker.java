@@ -3,12 +3,12 @@ package org.crosswalk.lab.simulation;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.host.definition.DefinitionException;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 
 /** Makes a failing case smaller, one part at a time, while it fails in the same way, for a limited time. */
 final class Shrinker {

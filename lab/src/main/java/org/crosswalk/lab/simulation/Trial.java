@@ -8,8 +8,8 @@ import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.lab.simulation.check.Checker;
-import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.check.Insides;
+import org.crosswalk.lab.simulation.check.Scene;
 import org.crosswalk.lab.simulation.script.Action;
 import org.crosswalk.lab.simulation.script.Aim;
 import org.crosswalk.lab.simulation.script.AimedEdits;
@@ -19,8 +19,8 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Mark;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Network;
 
 /** Plays one case under all checkers. */
 final class Trial {

@@ -10,10 +10,10 @@ import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Follower;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 
 /** Four peers in a row. Exams travel with their courses, and a release makes a result of each exam at the peer that it names. */
 final class Chain implements AutoCloseable {

@@ -8,7 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.crosswalk.lab.process.Patience;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.model.api.Edit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
 
 /** Records what every peer shows during a run, and judges it afterwards, so that judging takes nothing from the load. */
 final class Audit implements AutoCloseable {

@@ -16,14 +16,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.crosswalk.client.PeerClient;
-import org.crosswalk.json.ValueJson;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.lab.faults.Mirror;
 import org.crosswalk.lab.sim.Constraints;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,10 +20,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import jdk.net.ExtendedSocketOptions;
-import org.crosswalk.client.Addresses;
-import org.crosswalk.credentials.Credentials;
-import org.crosswalk.credentials.Tls;
-import org.crosswalk.network.Peer;
+import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Tls;
+import org.crosswalk.model.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**

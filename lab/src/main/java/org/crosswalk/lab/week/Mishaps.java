@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.crosswalk.client.PeerClient;
+import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.lab.process.Folders;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;

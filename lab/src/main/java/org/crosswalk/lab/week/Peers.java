@@ -13,11 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.crosswalk.client.PeerClient;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
 
 /** The peers' public API, by campus. */
 final class Peers implements AutoCloseable {

@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.lab.faults.Mirror;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Takes one peer's steps again: judges the schema after each, and turns their rows into a timeline of cells. */
 final class Replay {

@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
-import org.crosswalk.core.engine.PeerEngine;
-import org.crosswalk.core.storage.Limits;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.engine.PeerEngine;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -12,16 +12,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.crosswalk.core.engine.PeerEngine;
-import org.crosswalk.core.storage.Limits;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.engine.PeerEngine;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 
 /**
  * Engines in virtual time, with what the simulator lacks: turns that take long, and lines of a given speed. Each peer has the tables

@@ -3,12 +3,12 @@ package org.crosswalk.core.lineage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.store.Batch;
 import org.junit.jupiter.api.Test;
 
 class DiskStateTest {
-    private static Version run(MemoryStore disk, long name, int applications, int deposits) {
+    private static DiskVersion run(MemoryStore disk, long name, int applications, int deposits) {
         Batch batch = new Batch(disk);
         Meta meta = new Meta(batch);
         assertThat(new Runs(batch, meta, name << 40).seriesOfSteps().applyAsLong(0))
@@ -23,8 +23,8 @@ class DiskStateTest {
     @Test
     void aDiskHasHadAllOfItsOwnPast() {
         MemoryStore disk = new MemoryStore();
-        Version first = run(disk, 1, 5, 0);
-        Version second = run(disk, 2, 0, 1);
+        DiskVersion first = run(disk, 1, 5, 0);
+        DiskVersion second = run(disk, 2, 0, 1);
         assertThat(DiskState.lacks(disk, first) || DiskState.lacks(disk, second))
                 .isFalse();
     }
@@ -35,7 +35,7 @@ class DiskStateTest {
         MemoryStore copy = new MemoryStore();
         run(disk, 1, 5, 0);
         run(copy, 1, 5, 0);
-        Version later = run(disk, 2, 1, 0);
+        DiskVersion later = run(disk, 2, 1, 0);
         run(copy, 3, 100, 0);
         assertThat(DiskState.lacks(copy, later)).isTrue();
     }

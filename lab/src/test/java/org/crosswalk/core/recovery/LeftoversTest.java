@@ -3,8 +3,8 @@ package org.crosswalk.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.store.Batch;
 import org.junit.jupiter.api.Test;
 
 class LeftoversTest {

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 class ReadersTest {

@@ -3,8 +3,8 @@ package org.crosswalk.lab.editions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

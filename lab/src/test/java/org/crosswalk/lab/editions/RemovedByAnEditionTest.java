@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
-import org.crosswalk.protocol.Dependents;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Dependents;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

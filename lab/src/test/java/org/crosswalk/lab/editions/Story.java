@@ -13,21 +13,21 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Dependents;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.api.Dependents;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Four campuses and a laptop with one schema, whose wires are tapped. West refuses the grade BAD. Each step runs until all is quiet. */
 final class Story implements Observer {

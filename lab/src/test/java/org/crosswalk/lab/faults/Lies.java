@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** Falsifies a record, to show that a checker can fail. */
 final class Lies {

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.lab.process.Patience;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 

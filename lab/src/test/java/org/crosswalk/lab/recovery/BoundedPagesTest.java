@@ -7,17 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosswalk.core.storage.Limits;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.store.Space;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Space;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** What a peer has in its heap at once does not grow with its data. North's theses go to south, and to a laptop that is mostly away. */

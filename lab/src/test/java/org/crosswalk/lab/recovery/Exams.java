@@ -9,19 +9,19 @@ import java.util.function.UnaryOperator;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Simulated peers that copy exams along arrows such as {@code "north>south"} or {@code "north>south?i=2"}, and keep their rooms to themselves. */
 final class Exams {

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** A peer that has lost its disk is ready only when it shows all that it showed before. */

@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.crosswalk.definition.Change;
-import org.crosswalk.definition.DefinitionException;
+import org.crosswalk.host.definition.DefinitionChange;
+import org.crosswalk.host.definition.DefinitionException;
 import org.crosswalk.lab.sequential.FreshEngines;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
@@ -34,15 +34,15 @@ import org.crosswalk.lab.simulation.script.Dice;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
 import org.crosswalk.lab.simulation.script.RandomEdits;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.network.Trust;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -207,7 +207,8 @@ class RandomChangesTest {
                 Network later = history.getFirst().read();
                 history.addFirst(lessened(
                         history.getFirst(),
-                        earlier -> new Change(earlier, later).dangers().isEmpty()));
+                        earlier ->
+                                new DefinitionChange(earlier, later).dangers().isEmpty()));
             }
             for (Blueprint next : history) {
                 hosts.forEach(host -> redefine(host, next.read()));
@@ -326,8 +327,11 @@ class RandomChangesTest {
         private Network variant() {
             Network less = lessened(
                             blueprint,
-                            other -> new Change(other, whole).dangers().isEmpty()
-                                    && new Change(whole, other).dangers().isEmpty())
+                            other ->
+                                    new DefinitionChange(other, whole).dangers().isEmpty()
+                                            && new DefinitionChange(whole, other)
+                                                    .dangers()
+                                                    .isEmpty())
                     .read();
             Trust none = new Trust(Trust.Rules.NONE, Map.of(), Set.of());
             TreeMap<String, Peer> peers = new TreeMap<>();
@@ -349,7 +353,7 @@ class RandomChangesTest {
                 List<Blueprint> choices = less.smaller().toList();
                 Blueprint next = choices.get(random.nextInt(choices.size()));
                 try {
-                    Change change = new Change(whole, next.read());
+                    DefinitionChange change = new DefinitionChange(whole, next.read());
                     less = change.peers().changed().isEmpty()
                                     && change.peers().removed().isEmpty()
                                     && isWanted.test(change.after())

@@ -7,11 +7,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** A relay with a few thousand rows loses its disk, so that its recovery takes many turns. */

@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.crosswalk.client.Trail;
-import org.crosswalk.client.Whereabouts;
-import org.crosswalk.client.Whereabouts.Place;
-import org.crosswalk.client.Whereabouts.State;
-import org.crosswalk.http.EngineInformants;
+import org.crosswalk.host.client.Trail;
+import org.crosswalk.host.client.Whereabouts;
+import org.crosswalk.host.client.Whereabouts.Place;
+import org.crosswalk.host.client.Whereabouts.State;
+import org.crosswalk.host.http.EngineInformants;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.protocol.TransactionId;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 
 /** Plays a scenario, asks {@code arrived} before each sentence and {@code why} at the end, and compares the answers with the peers' steps. */
 final class TracedScenario {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
 
 /** A ring of campuses with a few shortcuts, which route students and grades by enrolment. Notices go straight to everyone. */
 final class Campuses {

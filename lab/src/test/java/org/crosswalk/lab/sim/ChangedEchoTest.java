@@ -7,8 +7,8 @@ import static org.crosswalk.lab.sim.Networks.table;
 import static org.crosswalk.lab.sim.Networks.value;
 
 import java.util.List;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 class ConstraintsTest {

@@ -6,9 +6,9 @@ import static org.crosswalk.lab.sim.Networks.value;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -7,7 +7,7 @@ import static org.crosswalk.lab.sim.Networks.table;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.lab.simulation.LimitedWork;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 
 /** South comes back to one large transaction, which waits there until the last of its many messages has come. */

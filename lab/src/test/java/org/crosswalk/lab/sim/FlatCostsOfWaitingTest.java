@@ -7,7 +7,7 @@ import static org.crosswalk.lab.sim.Networks.table;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.lab.simulation.LimitedWork;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 
 /** Each of home's transactions waits at the registry, since its enrolment is stuck behind an absent relay. */

@@ -7,10 +7,10 @@ import static org.crosswalk.lab.sim.Networks.value;
 
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** North fills in a wrong passport for a student, and corrects it. South is sent the students who visit it. */

@@ -8,10 +8,10 @@ import static org.crosswalk.lab.sim.Networks.value;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

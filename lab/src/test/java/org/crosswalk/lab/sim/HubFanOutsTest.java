@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -7,9 +7,9 @@ import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.List;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.junit.jupiter.api.Test;
 
 /** A thesis of 2 MB is saved again and again. */

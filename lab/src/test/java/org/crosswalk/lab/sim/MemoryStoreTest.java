@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.crosswalk.store.Store;
+import org.crosswalk.core.store.Store;
 import org.junit.jupiter.api.Test;
 
 class MemoryStoreTest {

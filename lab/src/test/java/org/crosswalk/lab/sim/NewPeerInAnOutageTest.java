@@ -7,9 +7,9 @@ import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

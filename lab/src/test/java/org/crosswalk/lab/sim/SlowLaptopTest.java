@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 
 /** North's exams go to south, and to and from a laptop on a poor line. */

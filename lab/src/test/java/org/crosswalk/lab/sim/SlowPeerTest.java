@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.crosswalk.core.storage.Limits;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.storage.Limits;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** Each grade of home gives far one row directly, and four more by way of the relay. Links carry a few rows at a time. */

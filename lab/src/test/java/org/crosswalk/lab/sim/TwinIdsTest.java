@@ -3,10 +3,10 @@ package org.crosswalk.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Outcome;
 import org.crosswalk.core.lineage.DiskState;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

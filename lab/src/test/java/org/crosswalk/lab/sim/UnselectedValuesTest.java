@@ -9,8 +9,8 @@ import static org.crosswalk.lab.sim.Wiretap.VISITORS;
 
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.value.Value;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** Exams travel with their course from home by way of a relay. The first exam is the course's witness. */

@@ -14,7 +14,7 @@ import org.crosswalk.lab.simulation.script.Case;
 import org.crosswalk.lab.simulation.script.CaseReader;
 import org.crosswalk.lab.simulation.script.Feature;
 import org.crosswalk.lab.simulation.script.Menu;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -8,17 +8,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Conflicts;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.costs.Bench;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Explanation.State;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Explanation.State;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /** The third core's account of south's rows. North sends it exams. */

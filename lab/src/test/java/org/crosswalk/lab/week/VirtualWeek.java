@@ -17,18 +17,18 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.crosswalk.definition.NetworkReader;
 import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.http.Bodies;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.http.Bodies;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
 
 /** A small grading week in virtual time. It is judged as an audited one is, and nothing that shows may be held again. */
 final class VirtualWeek implements Observer {

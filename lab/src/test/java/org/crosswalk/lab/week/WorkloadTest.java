@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.week.Rule.Invents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,8 +9,8 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
 
 /**
  * The visible rows in which one inserted value has lost to another's insert under the same key. Nobody has chosen between

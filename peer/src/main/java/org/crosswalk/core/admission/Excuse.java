@@ -4,9 +4,9 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

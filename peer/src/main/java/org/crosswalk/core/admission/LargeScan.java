@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
 
 /** Visits any number of records a page at a time, so that the visitor may write, and the heap can be freed on the way. */
 public final class LargeScan {

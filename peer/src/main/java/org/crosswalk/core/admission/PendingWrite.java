@@ -11,10 +11,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** What one arrival has added to one wave, and what that needs before it may show. It is stored until the wave shows. */

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 
 /** Pending writes that {@link Visibility#with} can show for a moment, to learn what readers would see. */
 public final class Preview {

@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,12 +3,12 @@ package org.crosswalk.core.admission;
 import java.util.Collection;
 import java.util.List;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** The stored form of a step's transactions and changes. */
 record StepCodec(Plan plan) {

@@ -10,11 +10,11 @@ import java.util.TreeMap;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */

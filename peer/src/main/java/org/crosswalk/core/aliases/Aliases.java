@@ -3,12 +3,12 @@ package org.crosswalk.core.aliases;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** The stored names under which some of the core's placeholders show. */
 public final class Aliases {

@@ -1,8 +1,8 @@
 package org.crosswalk.core.boundary;
 
 import java.util.List;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

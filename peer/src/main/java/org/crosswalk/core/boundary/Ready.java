@@ -1,8 +1,8 @@
 package org.crosswalk.core.boundary;
 
 import java.util.List;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
 
 /**
  * What one turn of the engine asks of its driver. If {@code mustSync}, the store is synced first. Then, in this order,

@@ -7,7 +7,7 @@ import java.util.Optional;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 
 /**
  * Deterministic authenticated encryption with a synthetic initialisation vector: an HMAC of the context and the text is both the

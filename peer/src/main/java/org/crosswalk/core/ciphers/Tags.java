@@ -4,7 +4,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** The hashes of values that leave a peer in their place. */

@@ -10,9 +10,9 @@ import java.util.TreeMap;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

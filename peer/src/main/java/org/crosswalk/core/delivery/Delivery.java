@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** This layer as the engine sees it. A turn calls {@link #begin}, runs the decoded frames, and calls {@link #take}, {@link #settle} and {@link #flush}. */

@@ -2,8 +2,8 @@ package org.crosswalk.core.delivery;
 
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
 
 /** What must hold of a frame's parts beyond that they decode. Each check returns its argument, or throws some runtime exception. */
 final class FrameChecks {

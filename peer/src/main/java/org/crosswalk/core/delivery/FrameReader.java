@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /** Decodes and checks all of a frame before any of it takes effect, so that a malformed one changes nothing. */
 final class FrameReader {

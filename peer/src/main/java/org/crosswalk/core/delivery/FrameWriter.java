@@ -1,13 +1,13 @@
 package org.crosswalk.core.delivery;
 
 import java.util.List;
+import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Moves messages from an outbox into the turn's frame as far as the windows allow, and decides whether a frame leaves. */
 final class FrameWriter {

@@ -6,8 +6,8 @@ import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 
 /** Begins and ends connections, and finds out at each hello whether either end has lost its disk. */
 final class Greetings {

@@ -1,7 +1,7 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /**
  * Begins every frame but a {@link Hello}. By itself it is a heartbeat.

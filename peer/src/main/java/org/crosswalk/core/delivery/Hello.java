@@ -1,9 +1,9 @@
 package org.crosswalk.core.delivery;
 
 import java.util.List;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * The first frame of a connection. It is said again when its sender's life, or what it has put off, changes.

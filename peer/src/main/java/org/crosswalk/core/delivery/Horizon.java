@@ -3,7 +3,7 @@ package org.crosswalk.core.delivery;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,7 @@ package org.crosswalk.core.delivery;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * This peer's answers to messages that have been stuck. Their origin should pass them on, but may be away, and then this peer does. That

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.deposits.Neighbour;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** One neighbour: a durable FIFO each way, and the state of the connection. */

@@ -7,10 +7,10 @@ import java.util.Set;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,10 +12,10 @@ import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.deposits.OwnLog;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

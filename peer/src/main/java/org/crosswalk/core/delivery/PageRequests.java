@@ -12,9 +12,9 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Fate;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Finds another way for a page whose usual way may be broken. A request goes along one shortest path to the page's writer, and each peer on

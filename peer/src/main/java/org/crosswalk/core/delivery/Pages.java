@@ -13,10 +13,10 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Page} of each origin. One peer writes a page, and anybody may pass on what it has of it. */

@@ -3,8 +3,8 @@ package org.crosswalk.core.delivery;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /** What a peer that recovers and its neighbours tell each other in the order of their messages. */
 public sealed interface RepairNote {

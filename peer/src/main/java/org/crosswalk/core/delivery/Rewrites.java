@@ -9,10 +9,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * What a wave has changed in other transactions' parts of the timelines. Timelines do not say who did that, so a neighbour that loses its

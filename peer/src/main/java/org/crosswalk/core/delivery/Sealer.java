@@ -8,8 +8,8 @@ import java.util.TreeSet;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.deposits.OwnLog;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Moves the marks of the pages that this peer writes: its own, unless it is a laptop, and its laptops'. A wave is sealed when it and all

@@ -8,9 +8,9 @@ import java.util.Map;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /**
  * Keeps what an edition no longer selects from leaving with an outbox that was queued before it. The edition's wave retracts all such

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 
 /**
  * The tables in which some row has had two values in a column to which a mapping gives a constant. In all others, peers

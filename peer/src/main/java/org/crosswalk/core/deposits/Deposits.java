@@ -9,9 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /** A peer's three parts in deposits: it has its own log copied, keeps what it is given, and passes on the logs of those that ask. */
 public final class Deposits {
@@ -133,14 +133,14 @@ public final class Deposits {
     /** For a frame that leaves after this turn is synced. */
     public void confirm(Neighbour neighbour) {
         Map<Integer, Tau> owed = unconfirmed.get(neighbour.index());
-        owed.values().forEach(stamp -> Section.KEPT.sayTo(neighbour).tau(stamp));
+        owed.values().forEach(stamp -> DepositSection.KEPT.sayTo(neighbour).tau(stamp));
         owed.clear();
         shown.addNotes(neighbour);
     }
 
     /** Decodes one section, and changes nothing. The result takes it in, and says whether the turn must be synced. */
     public BooleanSupplier decode(Neighbour from, Decoder in) {
-        Section section = Section.read(in);
+        DepositSection section = DepositSection.read(in);
         Runnable effect = switch (section) {
             case DEPOSIT -> both(in.tau(), in.bytes(), (stamp, entry) -> keep(from, stamp, entry));
             case FORWARD -> both(in.tau(), in.bytes(), (stamp, entry) -> forwarding.take(from, stamp, entry));
@@ -155,7 +155,7 @@ public final class Deposits {
         };
         return () -> {
             effect.run();
-            return section == Section.DEPOSIT || section == Section.PASS;
+            return section == DepositSection.DEPOSIT || section == DepositSection.PASS;
         };
     }
 

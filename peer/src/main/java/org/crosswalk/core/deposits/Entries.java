@@ -1,7 +1,7 @@
 package org.crosswalk.core.deposits;
 
 import java.util.function.BiPredicate;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** One origin's encrypted transactions, in the order of their stamps. */
 interface Entries {

@@ -5,10 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Sends a transaction's entry ahead of the first message that names it, so that a campus with a part of it can give all of it back. */
 final class Forwarding {
@@ -81,14 +81,14 @@ final class Forwarding {
     private boolean send(Neighbour neighbour, Tau stamp) {
         byte[] encrypted = stamp.origin() == self ? log.encrypted(stamp) : kept.get(stamp);
         if (encrypted != null) {
-            Section.FORWARD.sayTo(neighbour).tau(stamp).bytes(encrypted);
+            DepositSection.FORWARD.sayTo(neighbour).tau(stamp).bytes(encrypted);
         }
         return encrypted != null;
     }
 
     /** Asks a keeper to confirm an entry. It goes without its bytes if it has just crossed the connection. */
     void deposit(Neighbour keeper, Tau stamp, byte[] encrypted) {
-        Section.DEPOSIT.sayTo(keeper).tau(stamp).bytes(noteCrossing(keeper, stamp) ? encrypted : Batch.NOTHING);
+        DepositSection.DEPOSIT.sayTo(keeper).tau(stamp).bytes(noteCrossing(keeper, stamp) ? encrypted : Batch.NOTHING);
     }
 
     void take(Neighbour giver, Tau stamp, byte[] encrypted) {

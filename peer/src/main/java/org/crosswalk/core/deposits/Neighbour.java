@@ -1,6 +1,6 @@
 package org.crosswalk.core.deposits;
 
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 
 /** What deposits need of a link. */
 public interface Neighbour {

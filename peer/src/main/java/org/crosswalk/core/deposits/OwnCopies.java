@@ -5,10 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Gets two copies of each own transaction made, and knows how many transactions have none. */
 final class OwnCopies {
@@ -95,7 +95,7 @@ final class OwnCopies {
         Tau sent = replication.at(only).sent();
         if (only.isGreeted() && sent.isAfter(askedToPass[only.index()])) {
             askedToPass[only.index()] = sent;
-            Section.PASS.sayTo(only).tau(replication.safe()).tau(sent);
+            DepositSection.PASS.sayTo(only).tau(replication.safe()).tau(sent);
         }
     }
 

@@ -3,10 +3,10 @@ package org.crosswalk.core.deposits;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Passes one neighbour's log on to another, for the times when it can reach only this peer. */
 final class Relay implements Entries {
@@ -74,7 +74,7 @@ final class Relay implements Entries {
         Tau cleared = Tau.min(awaited, lastSealable());
         if (cleared.isAfter(told)) {
             told = cleared;
-            Section.PASSED.sayTo(origin).tau(cleared);
+            DepositSection.PASSED.sayTo(origin).tau(cleared);
         }
         if (isChanged) {
             batch.put(key(origin), replication.write(new Encoder().tau(last)));

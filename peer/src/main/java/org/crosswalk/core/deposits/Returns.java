@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Gets a recovering peer's log back from its neighbours, and gives them theirs. Each page is asked for.
@@ -158,7 +158,7 @@ final class Returns {
                 && (!exchange.awaitsPage || distance < exchange.toldDistance)) {
             exchange.awaitsPage = true;
             exchange.toldDistance = distance;
-            Section.ASK.sayTo(giver).number(exchange.origin).number(distance);
+            DepositSection.ASK.sayTo(giver).number(exchange.origin).number(distance);
         }
     }
 
@@ -172,13 +172,13 @@ final class Returns {
         exchange.isGiven = true;
         if (isTowardsOrigin) {
             kept.scanLogOf(exchange.origin, exchange.lastGiven, (stamp, encrypted) -> {
-                Section.RETURN.sayTo(taker).tau(stamp).bytes(encrypted);
+                DepositSection.RETURN.sayTo(taker).tau(stamp).bytes(encrypted);
                 exchange.lastGiven = stamp;
-                exchange.isGiven = taker.frameBytes() < Section.MOST_FRAME_BYTES;
+                exchange.isGiven = taker.frameBytes() < DepositSection.MOST_FRAME_BYTES;
                 return exchange.isGiven;
             });
         }
-        Section.RETURNED
+        DepositSection.RETURNED
                 .sayTo(taker)
                 .number(exchange.origin)
                 .flag(exchange.isGiven)

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,7 @@ public final class ShownWaves {
     }
 
     private static void say(Neighbour neighbour, int peer, Tau first, List<Tau> waves) {
-        Encoder out = Section.SHOWN.sayTo(neighbour).number(peer).tau(first);
+        Encoder out = DepositSection.SHOWN.sayTo(neighbour).number(peer).tau(first);
         out.list(waves, out::tau);
     }
 

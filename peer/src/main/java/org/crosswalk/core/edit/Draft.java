@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One row as a transaction has left it so far. */
@@ -49,7 +49,7 @@ final class Draft {
     }
 
     List<Value> key() {
-        return Sheet.pick(values, rel.key);
+        return EditRunner.pick(values, rel.key);
     }
 
     /** Whether it was there before, and has been given another key. */

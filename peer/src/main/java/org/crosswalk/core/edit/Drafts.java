@@ -16,7 +16,7 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a transaction has looked at, found by their keys and references. A row that shows gets a draft when it is first found. */

@@ -15,12 +15,12 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.VisibleRows;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.request.VisibleRows;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one transaction's edits into own events, each of which names the birth that its author saw. It changes nothing itself. */
@@ -39,7 +39,7 @@ public final class Editor implements VisibleRows {
     private final Constraints constraints;
     private final Visibility visibility;
 
-    private final Sheet sheet;
+    private final EditRunner sheet;
 
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
@@ -50,7 +50,7 @@ public final class Editor implements VisibleRows {
         this.rows = rows;
         this.visibility = visibility;
         this.constraints = constraints;
-        sheet = new Sheet(plan, constraints, visibility.tables(), new Tables(plan, rows.present()));
+        sheet = new EditRunner(plan, constraints, visibility.tables(), new Tables(plan, rows.present()));
     }
 
     static void require(boolean holds, String code, Supplier<String> message) {

@@ -14,7 +14,7 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Finds the rows that show, and that a transaction makes one with its own: by a name that it gives, or by the names of their parents. */
 final class Mergers {
@@ -39,7 +39,8 @@ final class Mergers {
             if (!draft.isDeleted && draft.rel.naming != null && draft.hasTyped(draft.rel.naming)) {
                 named.put(new Id(draft.rel, draft.key().getFirst()), draft);
                 if (draft.base != null) {
-                    renamed.put(List.of(draft.rel.byName(), Sheet.pick(draft.values, draft.rel.naming)), draft.base);
+                    renamed.put(
+                            List.of(draft.rel.byName(), EditRunner.pick(draft.values, draft.rel.naming)), draft.base);
                 }
             }
         }

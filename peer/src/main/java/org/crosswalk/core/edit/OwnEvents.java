@@ -21,9 +21,9 @@ import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Writes down the net result of a transaction's rows as events. Each says what its author saw. */
@@ -155,7 +155,7 @@ final class OwnEvents {
     /** A moved own row keeps its birth. */
     private void insert(Draft draft, List<Image> met) {
         Rel rel = draft.rel;
-        List<Value> key = Sheet.pick(draft.spelled, rel.key);
+        List<Value> key = EditRunner.pick(draft.spelled, rel.key);
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
                 && shown.row(rel, key) == null) {

@@ -24,11 +24,11 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.TransactionId;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Turns an undo into own events, or refuses it. It reads what the transaction did from the log, and what that replaced from timelines. */
 public final class Undoing {

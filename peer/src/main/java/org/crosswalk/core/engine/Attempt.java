@@ -13,10 +13,10 @@ import org.crosswalk.core.edit.Editor;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.IdMaker;
-import org.crosswalk.request.Intake;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.request.IdMaker;
+import org.crosswalk.core.request.Intake;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an own transaction up to where only its constraints could still refuse it, on the peer's rows or on a branch of them. */

@@ -2,7 +2,7 @@ package org.crosswalk.core.engine;
 
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Message;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,14 +6,14 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.Memo;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Runs this peer's own transactions. Each but a {@link LargeCommit} is checked, shown and logged in one turn, and what it says to other peers follows in slices. */

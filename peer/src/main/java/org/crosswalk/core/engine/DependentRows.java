@@ -14,8 +14,8 @@ import org.crosswalk.core.program.Ways;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Dependents;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Dependents;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what readers see in a table that has come only by way of some mappings, here or further up. It is used between turns. */

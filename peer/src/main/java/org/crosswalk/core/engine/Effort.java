@@ -1,6 +1,6 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.store.Batch;
+import org.crosswalk.core.store.Batch;
 
 /** As a batch's pacer, measures the work of an own transaction by its looks at rows and the bytes that it writes. */
 final class Effort implements Runnable {

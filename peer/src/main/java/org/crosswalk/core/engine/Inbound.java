@@ -14,7 +14,7 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the neighbours' messages: stores their changes out of the readers' sight, and sends on what follows from them. */

@@ -8,10 +8,10 @@ import org.crosswalk.core.delivery.Horizon;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Resend;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Work that is done a slice a turn. Its record is written once, and its cursor after each slice. */
 abstract sealed class Job {

@@ -20,7 +20,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Resend;
 import org.crosswalk.core.replay.Slice;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Runs speakers, sends what they say, and keeps what does not fit into a turn as a {@link Job}, with its debt open. */

@@ -18,8 +18,8 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * Keeps the corrections that have come home when the copies that were corrected are dropped. A dropped mapping never was, so their authors

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.Function;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Holds;
-import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.boundary.Coroutine;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.IdMaker;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Branch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.replay.Replay;
+import org.crosswalk.core.request.IdMaker;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Branch;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

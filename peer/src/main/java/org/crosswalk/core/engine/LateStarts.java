@@ -4,9 +4,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * From when this peer runs the editions that it took after their stamps. {@code apply} cannot ask an absent peer for its clock, and all that

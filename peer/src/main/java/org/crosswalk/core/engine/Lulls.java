@@ -1,7 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.LinkedHashMap;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Round a recursion, new supports follow ended ones after so long without another end. If one comes all the same, that was too short. */
 final class Lulls {

@@ -1,7 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.LinkedHashMap;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Decides which waves go on in the order of tau, behind the {@link Horizon}. That takes a round trip for each tau, so ordinary work must

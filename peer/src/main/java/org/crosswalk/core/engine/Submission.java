@@ -1,7 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
-import org.crosswalk.protocol.Edit;
+import org.crosswalk.model.api.Edit;
 import org.jspecify.annotations.Nullable;
 
 /** An own transaction that is still to be answered. */

@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
 import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.request.IdMaker;
+import org.crosswalk.core.request.IdMaker;
+import org.crosswalk.model.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** The own transactions that are still to be answered. Large ones run one at a time, and small ones pass them. */

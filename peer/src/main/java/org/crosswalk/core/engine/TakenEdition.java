@@ -1,16 +1,16 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
@@ -20,9 +21,8 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.network.Edition;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

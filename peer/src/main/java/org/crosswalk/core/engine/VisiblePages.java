@@ -3,15 +3,15 @@ package org.crosswalk.core.engine;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.edit.Sheet;
+import org.crosswalk.core.edit.EditRunner;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the rows that readers see, for rebuilding a copy of a table. It is used between turns. */
@@ -36,7 +36,7 @@ final class VisiblePages {
             }
             for (Row row : page) {
                 if (found.size() < limit && visibility.view(row) instanceof Value[] shown) {
-                    found.add(new Step.Change(rel.table, Sheet.pick(shown, rel.key), List.of(shown)));
+                    found.add(new Step.Change(rel.table, EditRunner.pick(shown, rel.key), List.of(shown)));
                 }
             }
             after = page.getLast().id;

@@ -1,8 +1,8 @@
 package org.crosswalk.core.lineage;
 
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Store;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Store;
 
 /** Tells a store that may be an old copy from the one that its peer last ran on. */
 public final class DiskState {
@@ -25,13 +25,13 @@ public final class DiskState {
         return batch.counter(RESTORED) != 0;
     }
 
-    public static Version versionOf(Store store) {
+    public static DiskVersion versionOf(Store store) {
         Meta meta = new Meta(new Batch(store));
-        return new Version(meta.life, meta.run, meta.version());
+        return new DiskVersion(meta.life, meta.run, meta.version());
     }
 
     /** Whether a store has data, and is from before this version or from another history. One in a recovery starts over anyway. */
-    public static boolean lacks(Store store, Version version) {
+    public static boolean lacks(Store store, DiskVersion version) {
         Batch batch = new Batch(store);
         Meta meta = new Meta(batch);
         return !meta.wasBlank

@@ -6,9 +6,9 @@ import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /** The runs of this life that a disk knows: how far each has got, and which steps each has made. */
 public final class Runs {

@@ -2,7 +2,7 @@ package org.crosswalk.core.lineage;
 
 import java.time.Duration;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Draws this peer's stamps, each after all that it has seen, and none that a lost disk of its has used.

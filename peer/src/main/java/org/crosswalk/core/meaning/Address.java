@@ -1,8 +1,8 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** The row that a claim is for. */
 record Address(List<Value> key, Tau birth) {

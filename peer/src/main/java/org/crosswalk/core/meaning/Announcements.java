@@ -1,8 +1,8 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** What a row tells other peers without a mapping: the guards that are open, and what its placeholders stand for. */
 final class Announcements {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** What placeholders stand for. Each has an item in a hidden table, whose cells merge like any others. */

@@ -3,9 +3,9 @@ package org.crosswalk.core.meaning;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.core.program.Taint;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**

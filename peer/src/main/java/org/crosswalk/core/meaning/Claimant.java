@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the claims of one head atom of one match: the support of a row further on, or an update of the row that the match came from. */

@@ -13,8 +13,8 @@ import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.program.Version;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 
 /** What some editions change in one peer's program. It is found by comparing two programs, so no kind of change has code of its own. */
 public final class Concern {

@@ -2,8 +2,8 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Shows an own row under the key that a correction has given it. */
 final class CorrectedKey {

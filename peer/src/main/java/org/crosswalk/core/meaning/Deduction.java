@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * One head atom of one match in a {@link Recursion}. It is never a return, and has no route or homes. All that it keeps of its past is

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

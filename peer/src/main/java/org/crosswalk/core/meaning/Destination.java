@@ -9,8 +9,8 @@ import org.crosswalk.core.program.Atoms;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a match supports a row further on, or is a return: an update of the row that it came from. */

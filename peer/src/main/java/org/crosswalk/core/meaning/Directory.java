@@ -8,9 +8,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Says which id a code gets, binds an id to the row that has its name, and reports the fills that have lost their row. */

@@ -3,7 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

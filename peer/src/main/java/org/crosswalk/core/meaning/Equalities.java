@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Keys as equalities: binds a placeholder that has no name to what a cell or a UNIQUE rule shows it to be. */

@@ -1,8 +1,8 @@
 package org.crosswalk.core.meaning;
 
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** A delete, or a NULL that travels. It ends what this peer has entered in a row or a cell until then. An own one also hides claims. */
 public record Erasure(Tau birth, int column, Tau until, Tau stamp, boolean isOwn) {

@@ -1,7 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /**
  * A claim on its way from the item that gives it.

@@ -14,13 +14,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Atoms;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Expression.Variable;
 import org.jspecify.annotations.Nullable;
 
 /** What follows from the definition for one head atom. Its claims land in its table's columns, and then in those that its names need. */

@@ -2,8 +2,8 @@ package org.crosswalk.core.meaning;
 
 import java.util.List;
 import org.crosswalk.core.program.Places;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

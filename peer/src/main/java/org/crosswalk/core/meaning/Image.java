@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

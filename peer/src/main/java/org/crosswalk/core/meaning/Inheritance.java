@@ -5,8 +5,8 @@ import java.util.Map;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whose a value is that a child reads from its parent, and whether it is an echo. */

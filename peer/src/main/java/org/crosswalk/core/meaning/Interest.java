@@ -3,7 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** What the remote speakers of one table can tell of another table's rows. So a student's new name wakes no exam. */
 final class Interest {

@@ -13,15 +13,15 @@ import java.util.TreeMap;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Atoms;
 import org.crosswalk.core.program.Rule;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Call;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Junction;
-import org.crosswalk.value.Operator;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Call;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Junction;
+import org.crosswalk.model.value.Operator;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** How a rule's matches are found from a row of its driver. Each step uses all that is known by then, conditions included. */

@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Sorts an item's inputs into rows: the lives now, from the lives at the end of the last transaction. */
 final class Lives {

@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /** An own update of one cell of the row with this birth. */
 public record Mark(Tau birth, int column, Cell cell) {

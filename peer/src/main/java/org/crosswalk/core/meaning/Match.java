@@ -2,11 +2,11 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.ValueException;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that satisfy a mapping's body, one for each atom. It is broken if a condition cannot be computed. */

@@ -3,10 +3,10 @@ package org.crosswalk.core.meaning;
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.program.Rule;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a driver's matches, also while one of its references has no parent. */

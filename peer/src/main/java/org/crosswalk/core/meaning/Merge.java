@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The stateless merge of some lives into one row. Placeholders stay as they are spelled. */

@@ -9,8 +9,8 @@ import java.util.Map;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the values that a match sends. News replaces what its claim said, and an echo is not sent. */

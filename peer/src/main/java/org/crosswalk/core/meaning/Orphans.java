@@ -3,7 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Finds the own edits that have lost their row. */
 final class Orphans {

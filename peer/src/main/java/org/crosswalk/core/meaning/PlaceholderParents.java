@@ -1,9 +1,9 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a placeholder that stands in a foreign key a parent, until some row is stated for it. */

@@ -20,14 +20,14 @@ import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldNames;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's program: its kinds of item, and the rules that they drive at each time. It is made from the latest edition, and serves all. */

@@ -8,9 +8,9 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** What a support says of where it came from: its route, homes, depth and taint, and the guards that it rests on. */

@@ -15,12 +15,12 @@ import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Grants;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.upgrade.names.OldNames;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of item at this peer: a table, the bindings, or the open guards. */

@@ -2,8 +2,8 @@ package org.crosswalk.core.meaning;
 
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Makes the claims of all drivers that say the same of a parent or a gathered row equal, so that the receiver only counts them. */
 final class Repeatable {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Holds back what a speaker wants to say, so that each transaction comes to rest and no deductions support each other. */
 final class Restraint {

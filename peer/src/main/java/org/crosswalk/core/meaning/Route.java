@@ -5,8 +5,8 @@ import static org.crosswalk.core.program.Places.TABLE_SHIFT;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Places;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /** The set of places that something has been in. A place is a column, or a table, which stands for its key columns too. */
 public final class Route {

@@ -4,10 +4,10 @@ import java.util.Base64;
 import java.util.List;
 import org.crosswalk.core.ciphers.SivCipher;
 import org.crosswalk.core.ciphers.Tags;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Value;
 
 /**
  * Hides the key of a {@link Home} that no mapping has selected. A sealed key is three values: NULL, with which no true key begins; a tag,

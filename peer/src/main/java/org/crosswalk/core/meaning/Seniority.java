@@ -3,7 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a row's supports in order, and leaves out those that only repeat a better one. So one more changes nothing in a parent's children. */

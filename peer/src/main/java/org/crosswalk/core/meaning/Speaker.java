@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

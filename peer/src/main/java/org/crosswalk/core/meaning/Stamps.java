@@ -3,7 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** A small immutable set of stamps or births. */
 public final class Stamps {

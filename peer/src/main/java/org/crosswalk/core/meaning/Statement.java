@@ -1,9 +1,9 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Comparator;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * A claim as a row keeps it.

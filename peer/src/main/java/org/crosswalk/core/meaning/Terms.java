@@ -15,13 +15,13 @@ import org.crosswalk.core.program.Recursion;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Table;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a head's terms for one match, and invents its placeholders. They travel as they are spelled. */

@@ -8,8 +8,8 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whose each value of a head is, and whether it is an echo. */

@@ -1,8 +1,8 @@
 package org.crosswalk.core.meaning;
 
 import org.crosswalk.core.ciphers.Tags;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Value;
 
 /** The kinds of placeholder, kept in the lowest bits of the hash. NAMED, SHARED and BLANK have the bits that earlier releases gave them. */
 public enum Unknown {

@@ -21,11 +21,11 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.program.Version;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Value;
 
 /**
  * Compiles the mappings that read one peer, and notes on its kinds of item what they need. A note holds for all time, since a late

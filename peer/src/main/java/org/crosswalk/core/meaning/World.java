@@ -2,8 +2,8 @@ package org.crosswalk.core.meaning;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** One peer's items at one moment. It is all that the meaning can read, so whoever gives it can note what was read. */
 public interface World {

@@ -13,11 +13,11 @@ import java.util.stream.Stream;
 import org.crosswalk.core.aliases.Aliases;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.program.Rule;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the picture's row for each of the core's, a page a turn, and gives the core's placeholders the names that they have there. */

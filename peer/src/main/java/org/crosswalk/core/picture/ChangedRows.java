@@ -9,15 +9,15 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.core.aliases.Aliases;
 import org.crosswalk.core.engine.PeerEngine;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Chunks;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the picture with what the core shows, a page a turn, and stores each row that differs. */

@@ -2,11 +2,11 @@ package org.crosswalk.core.picture;
 
 import java.util.List;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.request.Memo;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Writes entries of the core's log, and the first answers of their requests, without the core. */

@@ -2,22 +2,22 @@ package org.crosswalk.core.picture;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.request.IdBlocks;
+import org.crosswalk.core.request.IdMaker;
+import org.crosswalk.core.request.Intake;
+import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.request.IdBlocks;
-import org.crosswalk.request.IdMaker;
-import org.crosswalk.request.Intake;
-import org.crosswalk.request.Memo;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Takes this peer's own transactions on the picture. */

@@ -19,17 +19,17 @@ import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.picture.PictureRows.Place;
 import org.crosswalk.core.program.Rule;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.request.Expectations;
-import org.crosswalk.request.VisibleRows;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.request.Expectations;
+import org.crosswalk.core.request.VisibleRows;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one transaction on the picture, as SQL does. It writes to the batch as it goes, so a refusal has to be taken back. */

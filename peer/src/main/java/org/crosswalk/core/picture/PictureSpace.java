@@ -1,7 +1,7 @@
 package org.crosswalk.core.picture;
 
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 
 /** The second byte of the picture's keys. */
 enum PictureSpace {

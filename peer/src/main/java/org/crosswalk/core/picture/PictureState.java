@@ -1,8 +1,8 @@
 package org.crosswalk.core.picture;
 
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** The picture's single numbers, in one record. */

@@ -6,19 +6,19 @@ import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Chunks;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Lets a picture's store take another first edition. Peers and tables are numbered by that, and an upgrade takes whatever definition the

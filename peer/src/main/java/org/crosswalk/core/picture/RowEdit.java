@@ -19,10 +19,10 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * What a transaction does to one row, which it names as a client does.

@@ -10,12 +10,12 @@ import org.crosswalk.core.meaning.KeyedEdit;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Rule;
-import org.crosswalk.network.Table;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** The placeholders that ids came with, where the picture shows another name or a filled value. The core knows rows only by these. */

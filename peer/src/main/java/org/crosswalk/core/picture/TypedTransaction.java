@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.request.Memo;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.request.Memo;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** An own transaction that was typed on the picture. */

@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,9 +2,9 @@ package org.crosswalk.core.program;
 
 import java.util.HashSet;
 import java.util.Set;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the terms of a mapping's atoms. */

@@ -5,16 +5,16 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.network.Trust;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Call;
-import org.crosswalk.value.Case;
-import org.crosswalk.value.Cast;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Junction;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.network.Trust;
+import org.crosswalk.model.value.Call;
+import org.crosswalk.model.value.Case;
+import org.crosswalk.model.value.Cast;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Junction;
 
 /** Hashes what bears on rows in a definition. Disks and neighbours compare the result, so it is part of the formats. */
 final class Fingerprint {

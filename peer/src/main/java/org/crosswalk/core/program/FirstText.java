@@ -3,7 +3,7 @@ package org.crosswalk.core.program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.crosswalk.network.Mapping;
+import org.crosswalk.model.network.Mapping;
 
 /**
  * An invented variable as the network's first definition had it. Earlier releases named its placeholders after that text, and a change of the

@@ -1,7 +1,7 @@
 package org.crosswalk.core.program;
 
 import java.util.Map;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * The peers whose deletes are accepted. One from before its author was listed goes on only hiding the row.

@@ -9,10 +9,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.crosswalk.network.Edition;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 
 /** Compares what the placeholders in keys are made from under two definitions. */
 public final class InventedIds {

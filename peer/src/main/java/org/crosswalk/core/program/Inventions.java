@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Variable;
 
 /** Joint acyclicity (Krötzsch and Rudolph, 2011): which invented values can lead to more of their own kind. It is worked out on demand. */
 public final class Inventions {

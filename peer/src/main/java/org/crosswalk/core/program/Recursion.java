@@ -7,10 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Expression.Variable;
 
 /** Tells the cycles that find new rows from those that only bring rows back. The heads that make a cycle do so give deductions. */
 public final class Recursion {

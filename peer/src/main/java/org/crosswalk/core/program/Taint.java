@@ -2,8 +2,8 @@ package org.crosswalk.core.program;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** A set of origins that some peer distrusts: those whose entries a value was made from, or those that a table refuses. */

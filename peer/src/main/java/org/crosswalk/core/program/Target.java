@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Type;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Type;
 
 /** What can be told about one head atom from its mapping's text. */
 public final class Target {

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
 import org.jspecify.annotations.Nullable;
 
 /** Where placeholders can come to stand, and which columns name the rows whose ids are invented. */

@@ -1,7 +1,7 @@
 package org.crosswalk.core.program;
 
-import org.crosswalk.network.Mapping;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
 
 /**
  * One text of a mapping, and the transactions that it runs for. The times of two versions with one number do not overlap, unless one is

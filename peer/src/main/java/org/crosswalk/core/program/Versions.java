@@ -10,11 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
-import org.crosswalk.network.Coverage;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Coverage;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Follows the mappings through a network's editions, and says when each text runs.

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
 
 /** Which tables lead to which, by some of the mappings that there have been. */
 public final class Ways {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
 
 /**
  * Finds what a recovering peer says differently from its earlier lives, so that nothing else is sent or shown.

@@ -7,10 +7,10 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.network.Table;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from a peer's log what its transactions have entered, whether or not that shows. */

@@ -12,12 +12,12 @@ import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Store;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
 
 /**
  * The neighbours whose mappings with this peer have all been dropped. Once the log is kept elsewhere they are <i>released</i>, and a

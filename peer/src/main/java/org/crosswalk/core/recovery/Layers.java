@@ -7,7 +7,7 @@ import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.store.Batch;
+import org.crosswalk.core.store.Batch;
 
 /** The parts of a peer that a recovery drives. */
 public record Layers(

@@ -3,9 +3,9 @@ package org.crosswalk.core.recovery;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 
 /** A stored multiset of the hashes of changes: what one end of a link has from an earlier life of the other. A count may be negative. */
 final class Leftovers {

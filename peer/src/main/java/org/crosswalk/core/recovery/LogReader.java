@@ -9,9 +9,9 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Tau;
 
 /** Reads the log that a peer has got back, a page at a time. An entry counts even if its predecessor is lost: it was acknowledged. */
 final class LogReader {

@@ -20,7 +20,7 @@ import org.crosswalk.core.replay.Bounds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Slice;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -20,9 +20,9 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a peer through its recovery, a slice a turn, and answers for it when a neighbour recovers. */

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * The open waves that other peers' repairs wait for, since they bring what those have changed at other transactions' times. What such a

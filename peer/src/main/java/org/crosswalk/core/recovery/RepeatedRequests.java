@@ -6,11 +6,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.value.Tau;
 
 /**
  * The requests that were committed twice, because an old copy of this peer took them again before it had its log back. Each keeps its

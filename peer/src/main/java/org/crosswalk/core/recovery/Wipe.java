@@ -5,9 +5,9 @@ import java.util.EnumSet;
 import java.util.List;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.value.Tau;
 
 /** Begins a recovery: deletes all that can be computed again. */
 public final class Wipe {

@@ -1,6 +1,6 @@
 package org.crosswalk.core.replay;
 
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Up to which tau a slice may change what speakers have said.

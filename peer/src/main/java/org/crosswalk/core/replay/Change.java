@@ -10,11 +10,11 @@ import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Weights;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Weights;
 
 /** An event on its way to a row (count 1), its retraction (-1), or for a gathered claim so many matches more. Changes commute. */
 public final class Change {

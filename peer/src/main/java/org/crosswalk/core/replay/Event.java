@@ -5,9 +5,9 @@ import org.crosswalk.core.meaning.KeyedEdit;
 import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** One input of a row. Its tau says when it happens, and two local serials say when it came and when it was taken back. */
 public final class Event {

@@ -7,8 +7,8 @@ import java.util.function.IntPredicate;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 
 /** Turns changes into a row's events, and back. A gathered claim is counted in a {@link Tally}, and becomes events only where the row must hear of it. */
 final class Inputs {

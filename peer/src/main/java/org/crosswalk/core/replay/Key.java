@@ -2,7 +2,7 @@ package org.crosswalk.core.replay;
 
 import java.util.Arrays;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.store.Batch;
+import org.crosswalk.core.store.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** A key of the store, with its hash. */

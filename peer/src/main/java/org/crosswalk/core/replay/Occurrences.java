@@ -5,8 +5,8 @@ import java.util.List;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

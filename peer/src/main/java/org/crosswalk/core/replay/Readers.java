@@ -7,9 +7,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.World;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Gives one speaker its peer's items at the taus of its steps. It notes what is read, and when that next changes. */
 final class Reading {

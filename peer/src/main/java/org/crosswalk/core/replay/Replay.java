@@ -17,8 +17,8 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes to timelines, whatever their tau, and runs the rules within this peer to their end. It knows no waves and no holds. */

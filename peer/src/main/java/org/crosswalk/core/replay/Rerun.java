@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.Stamps;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,9 +3,9 @@ package org.crosswalk.core.replay;
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats all that was ever said to one peer, speaker by speaker in the order of their keys. No speaker is stepped for it. */

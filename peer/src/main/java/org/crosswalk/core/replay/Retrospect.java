@@ -14,9 +14,9 @@ import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /** Reads back what speakers have said, and who has read a row, for tracing. It changes nothing. */
 public final class Retrospect {

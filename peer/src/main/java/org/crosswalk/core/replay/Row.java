@@ -5,10 +5,10 @@ import java.util.List;
 import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed item: a checkpoint, and the events since in the order of tau. Older events are in segments of the same form. */

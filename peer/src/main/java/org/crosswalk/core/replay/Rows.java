@@ -13,11 +13,11 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The rows in the store, with a bounded cache. An index lists every row that has ever had a value, so callers test what they find. */

@@ -5,9 +5,9 @@ import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

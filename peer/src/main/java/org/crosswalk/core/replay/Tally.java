@@ -11,10 +11,10 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * How many matches give one gathered claim, over time: a B-tree of (tau, difference) in which each branch knows its sum and its least

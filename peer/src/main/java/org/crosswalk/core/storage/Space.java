@@ -1,6 +1,6 @@
 package org.crosswalk.core.storage;
 
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 
 /** The first byte of every key. DESIGN.md gives the rest of each layout. */
 public enum Space {

@@ -7,7 +7,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Which transactions have entered what a claim says. */
 final class Authorship {

@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.boundary.Conflicts;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.core.boundary.Conflicts;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code why} and {@code conflicts}, and names the collisions and orphans for the status. */
@@ -27,7 +27,7 @@ public final class Explainer {
     private static final int ORPHANS_NAMED = 5;
 
     private final Traced traced;
-    private final Sources sources;
+    private final ValueSources sources;
     private final Plan plan;
     private final Rows rows;
     private final Visibility visibility;
@@ -35,7 +35,7 @@ public final class Explainer {
 
     public Explainer(Traced traced) {
         this.traced = traced;
-        sources = new Sources(traced);
+        sources = new ValueSources(traced);
         plan = traced.plan();
         rows = traced.rows();
         visibility = traced.visibility();

@@ -22,15 +22,15 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Retrospect;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Explanation.Fate;
-import org.crosswalk.protocol.Explanation.Source;
-import org.crosswalk.protocol.Premises;
-import org.crosswalk.protocol.Search;
-import org.crosswalk.protocol.TransactionId;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Explanation.Fate;
+import org.crosswalk.model.api.Explanation.Source;
+import org.crosswalk.model.api.Premises;
+import org.crosswalk.model.api.Search;
+import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Finds the speakers that have sent the claims with some witnesses, steps them again, and explains the rows that their matches read. */
 public final class PremiseSearch implements Search<Premises> {
@@ -44,7 +44,7 @@ public final class PremiseSearch implements Search<Premises> {
     private record RowKey(Rel rel, List<Value> key) {}
 
     private final Traced traced;
-    private final Sources sources;
+    private final ValueSources sources;
     private final Tau txn;
     private final Mapping mapping;
     private final boolean isLocal;
@@ -59,7 +59,7 @@ public final class PremiseSearch implements Search<Premises> {
         this.traced = traced;
         txn = traced.stampOf(transaction);
         this.mapping = mapping;
-        sources = new Sources(traced);
+        sources = new ValueSources(traced);
         isLocal = mapping.source().equals(mapping.target());
         witnesses.forEach(numbers -> Witness.read(numbers).ifPresent(missing::add));
         List<Tau> carriers = missing.stream().map(Witness::carrier).distinct().toList();

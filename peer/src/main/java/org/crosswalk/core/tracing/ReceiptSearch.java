@@ -9,13 +9,13 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Loss;
-import org.crosswalk.protocol.Receipt;
-import org.crosswalk.protocol.Search;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.protocol.TransactionId;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Loss;
+import org.crosswalk.model.api.Receipt;
+import org.crosswalk.model.api.Search;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out how far a transaction has come here: whether it has had its turn, what has become of it in each row, and who was sent it. */
@@ -24,7 +24,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
     private final Tau txn;
     private final boolean isOwn;
     private final boolean isPassing;
-    private final Sources sources;
+    private final ValueSources sources;
     private final Touched touched;
     private final Recipients recipients;
     private final Iterator<Key> items;
@@ -51,7 +51,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
                         || (isOwn
                                 && !traced.delivery().pages.isSealed(txn)
                                 && traced.delivery().status().stream().anyMatch(Status.Link::connected));
-        sources = new Sources(traced);
+        sources = new ValueSources(traced);
         touched = new Touched(traced, txn, carriers);
         recipients = new Recipients(traced, txn);
         items = touched.items();

@@ -16,8 +16,8 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Retrospect;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.protocol.Status;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.value.Tau;
 
 /** Collects the neighbours that have been sent something of a transaction, each with the transactions in which that was said. */
 final class Recipients {

@@ -20,12 +20,12 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Explanation.Fate;
-import org.crosswalk.protocol.Explanation.Source;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Explanation.Fate;
+import org.crosswalk.model.api.Explanation.Source;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Every value that has reached one row and still counts, or would, with what has become of it. */
 final class RowHistory {
@@ -37,7 +37,7 @@ final class RowHistory {
             "the row that it was made in is no longer there; make the edit again where it belongs, and undo this one");
 
     private final Traced traced;
-    private final Sources sources;
+    private final ValueSources sources;
     private final Plan plan;
     private final Rel rel;
     private final List<Value> key;
@@ -46,7 +46,7 @@ final class RowHistory {
     /** By column, or {@link Authorship#ROW}. */
     private final Map<Integer, List<Source>> found = new HashMap<>();
 
-    private RowHistory(Traced traced, Sources sources, Rel rel, List<Value> key) {
+    private RowHistory(Traced traced, ValueSources sources, Rel rel, List<Value> key) {
         this.traced = traced;
         this.sources = sources;
         this.rel = rel;
@@ -55,7 +55,7 @@ final class RowHistory {
         items = new ArrayList<>(traced.spellings(rel, this.key));
     }
 
-    static Explanation explain(Traced traced, Sources sources, Rel rel, List<Value> key) {
+    static Explanation explain(Traced traced, ValueSources sources, Rel rel, List<Value> key) {
         return new RowHistory(traced, sources, rel, key).explain();
     }
 

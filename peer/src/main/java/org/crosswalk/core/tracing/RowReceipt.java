@@ -23,14 +23,14 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.protocol.Explanation;
-import org.crosswalk.protocol.Explanation.Fate;
-import org.crosswalk.protocol.Explanation.Source;
-import org.crosswalk.protocol.Loss;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Explanation.Fate;
+import org.crosswalk.model.api.Explanation.Source;
+import org.crosswalk.model.api.Loss;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** What has become of one transaction in one item, which has these events of it. */
@@ -42,7 +42,7 @@ final class RowReceipt {
     private static final Tau PRESENT = Tau.stamp(Long.MAX_VALUE - 1, 0).endOfHop();
 
     private final Traced traced;
-    private final Sources sources;
+    private final ValueSources sources;
     private final Tau txn;
     private final String name;
     private final Row item;
@@ -55,7 +55,7 @@ final class RowReceipt {
 
     private final @Nullable Image shown;
 
-    RowReceipt(Traced traced, Sources sources, Tau txn, Row item, List<Event> events) {
+    RowReceipt(Traced traced, ValueSources sources, Tau txn, Row item, List<Event> events) {
         this.traced = traced;
         this.sources = sources;
         this.txn = txn;

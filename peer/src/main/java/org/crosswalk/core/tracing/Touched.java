@@ -15,7 +15,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Finds the items that have to do with a transaction: those that it has come to, and those whose speakers may have passed it on. */
 final class Touched {

@@ -17,10 +17,10 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Retrospect;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.TransactionId;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** What tracing reads of a peer. {@code hasJobs} says whether some speakers have yet to be run. */

@@ -9,7 +9,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.program.Fate;
-import org.crosswalk.network.Mapping;
+import org.crosswalk.model.network.Mapping;
 
 /**
  * Puts a route, which is only a set of places, into the order of its mappings. Where several orders fit, it is certain only of the last

@@ -7,8 +7,8 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * Names the claim that has brought a value, alike at its sender and at its receiver.

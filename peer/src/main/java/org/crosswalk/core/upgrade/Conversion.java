@@ -8,20 +8,20 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.deposits.OldDeposits;
-import org.crosswalk.core.lineage.Version;
+import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.picture.PictureState.Source;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.network.Peer;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ public final class Conversion {
      * @param lastSeen the latest state of its store that the peer has noted elsewhere
      * @throws IllegalArgumentException if the old store cannot be read whole under this definition
      */
-    public static void convert(Store old, Plan plan, @Nullable Version lastSeen, Store target) {
+    public static void convert(Store old, Plan plan, @Nullable DiskVersion lastSeen, Store target) {
         Conversion conversion = new Conversion(old, plan, target);
         conversion.requireSameTables();
         try {
@@ -74,7 +74,7 @@ public final class Conversion {
         target.sync();
     }
 
-    private void run(@Nullable Version lastSeen) {
+    private void run(@Nullable DiskVersion lastSeen) {
         old.forEachPage(page -> written(() -> page.keep(batch)));
         OldLog log = new OldLog(plan, batch);
         log.keepStarts(old::startOf);

@@ -5,6 +5,9 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosswalk.core.aliases.AliasEngine;
+import org.crosswalk.core.boundary.Coroutine;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
@@ -14,13 +17,10 @@ import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.core.boundary.Coroutine;
-import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.core.boundary.Identity;
-import org.crosswalk.network.Network;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Store;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Chunks;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.network.Network;
 
 /** Opens a peer's engine with all that it needs for what earlier releases have left, here and at its neighbours. */
 public final class Engines {

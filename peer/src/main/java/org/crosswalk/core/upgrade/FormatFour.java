@@ -3,10 +3,10 @@ package org.crosswalk.core.upgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.OldEntry.Kind;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Reads a page of format 4. Its keys are as they showed, and its entries name no rows. */
 final class FormatFour {

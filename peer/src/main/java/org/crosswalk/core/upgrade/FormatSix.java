@@ -1,9 +1,9 @@
 package org.crosswalk.core.upgrade;
 
 import java.util.List;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.upgrade.OldEntry.Kind;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Reads a page of formats 6 to 9. The later ones only added flags and kinds. */
 final class FormatSix {

@@ -1,6 +1,6 @@
 package org.crosswalk.core.upgrade;
 
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /**
  * What an old transaction says in one cell.

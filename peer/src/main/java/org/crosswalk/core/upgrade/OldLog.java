@@ -13,13 +13,13 @@ import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Chunks;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.network.Edition;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Chunks;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.value.Tau;
 
 /** The pages of this peer's old log that a store has: from the conversion, or from the neighbours that kept them. */
 record OldLog(Plan plan, Batch batch) {

@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Turns old stamps into new ones in the same order. The first edition numbers its peers by their old hashes. */
 final class OldOrigins {

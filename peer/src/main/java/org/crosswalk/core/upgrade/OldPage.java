@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.crosswalk.request.Memo;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.request.Memo;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

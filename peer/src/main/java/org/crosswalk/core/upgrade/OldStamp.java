@@ -1,6 +1,6 @@
 package org.crosswalk.core.upgrade;
 
-import org.crosswalk.store.Decoder;
+import org.crosswalk.core.store.Decoder;
 
 /** @param origin a hash of the peer's name, which as an unsigned number decided between equal clocks */
 record OldStamp(long clock, int origin) {

@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.crosswalk.core.deposits.OldDeposits;
-import org.crosswalk.core.lineage.Version;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.store.Store;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.lineage.DiskVersion;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** What is read of a store of formats 4 to 9. Peers and tables go by the hashes of their names. */
 final class OldStore {
@@ -147,7 +147,7 @@ final class OldStore {
     }
 
     /** Whether it has been in a state that its peer has noted. A recovery made up for all of earlier lives, but not for a later release's. */
-    boolean hasHad(Version seen) {
+    boolean hasHad(DiskVersion seen) {
         long life = batch.counter("kept life");
         boolean isOfLaterRelease = seen.life() / Tau.FIRST_NEW_CLOCK == 1;
         return seen.life() == life

@@ -11,10 +11,10 @@ import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.upgrade.OldPage.Write;
-import org.crosswalk.core.upgrade.OwnEvents.Item;
-import org.crosswalk.network.FirstDefaults;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.upgrade.TranslatedEvents.Item;
+import org.crosswalk.model.network.FirstDefaults;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the values of one old page. Its markers say what each has replaced. */
@@ -24,14 +24,14 @@ final class PageCells {
     private final Plan plan;
     private final FirstDefaults defaults;
     private final OldOrigins origins;
-    private final OwnEvents events;
+    private final TranslatedEvents events;
     private final OldPage page;
     private final Tau stamp;
 
     /** A marker without a value beside it is in another spelling of a row that the page edits. The log does not say of which. */
     private final Map<Column, Tau> loneMarkers = new HashMap<>();
 
-    PageCells(Plan plan, FirstDefaults defaults, OldOrigins origins, OwnEvents events, OldPage page) {
+    PageCells(Plan plan, FirstDefaults defaults, OldOrigins origins, TranslatedEvents events, OldPage page) {
         this.plan = plan;
         this.defaults = defaults;
         this.origins = origins;

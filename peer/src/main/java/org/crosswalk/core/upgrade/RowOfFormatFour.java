@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.StoredRow.Fact;
 import org.crosswalk.core.upgrade.StoredRow.Kind;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Reads a row's record of format 4, up to its ends. Most parts are in full the first time, and then say how many new ones ago that was. */
 final class RowOfFormatFour {

@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.upgrade.StoredRow.Fact;
 import org.crosswalk.core.upgrade.StoredRow.Kind;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Reads a row's record of formats 6 to 9, up to its ends. Each derivation says only how it differs from the one before. */
 final class RowOfFormatSix {

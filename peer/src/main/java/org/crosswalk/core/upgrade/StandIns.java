@@ -15,8 +15,8 @@ import org.crosswalk.core.picture.RowEdit;
 import org.crosswalk.core.upgrade.StoredRow.Fact;
 import org.crosswalk.core.upgrade.StoredRow.Kind;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

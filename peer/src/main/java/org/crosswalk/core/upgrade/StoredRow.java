@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.crosswalk.core.picture.PictureRow;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,7 @@ package org.crosswalk.core.upgrade;
 
 import static java.util.Objects.requireNonNull;
 
-import org.crosswalk.store.Decoder;
+import org.crosswalk.core.store.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tokens of one record of formats 6 to 9. Once there has been a long witness, a known token goes by its place. */

@@ -17,15 +17,15 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.upgrade.OldPage.Write;
-import org.crosswalk.core.upgrade.OwnEvents.Event;
-import org.crosswalk.core.upgrade.OwnEvents.Item;
+import org.crosswalk.core.upgrade.TranslatedEvents.Event;
+import org.crosswalk.core.upgrade.TranslatedEvents.Item;
 import org.crosswalk.core.upgrade.names.OldIds;
-import org.crosswalk.network.FirstDefaults;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.FirstDefaults;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Translates one peer's old log, a page at a time and in its order. It reads nothing but those pages and the definition. */
 final class Translator {
@@ -34,13 +34,13 @@ final class Translator {
     private final Plan plan;
     private final OldOrigins origins;
     private final Map<Integer, Rel> tables = new HashMap<>();
-    private final OwnEvents events;
+    private final TranslatedEvents events;
     private FirstDefaults defaults = FirstDefaults.NONE;
 
     /** It keeps notes in {@link Space#OLD_EVENT}, which must be empty. The caller clears them afterwards. */
     Translator(Plan plan, Batch batch) {
         this.plan = plan;
-        events = new OwnEvents(batch);
+        events = new TranslatedEvents(batch);
         origins = new OldOrigins(
                 plan.peers.subList(0, plan.network.editions().getFirst().peers().size()));
         String self = plan.peers.get(plan.self);

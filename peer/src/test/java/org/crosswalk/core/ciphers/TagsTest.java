@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Encoder;
 import org.junit.jupiter.api.Test;
 
 class TagsTest {

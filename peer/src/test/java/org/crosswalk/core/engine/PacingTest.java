@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Message;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 
 class PacingTest {

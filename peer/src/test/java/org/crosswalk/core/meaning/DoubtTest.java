@@ -3,8 +3,8 @@ package org.crosswalk.core.meaning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 class DoubtTest {

@@ -2,7 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 
 class StateTest {

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that a client has sent, and what has come of it. */

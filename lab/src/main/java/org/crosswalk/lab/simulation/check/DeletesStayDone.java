@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

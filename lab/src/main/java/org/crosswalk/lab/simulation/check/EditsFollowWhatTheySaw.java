@@ -3,7 +3,7 @@ package org.crosswalk.lab.simulation.check;
 import java.util.HashMap;
 import java.util.Map;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Promise 5: a transaction is later than all that its origin had shown when it was sent, however wrong the clocks are. */
 final class EditsFollowWhatTheySaw implements Checker {

@@ -5,7 +5,7 @@ import java.util.stream.Collectors;
 import org.crosswalk.lab.holds.HoldsOracle;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.protocol.Hold;
+import org.crosswalk.model.api.Hold;
 
 /** Promises 2 and 3: in a quiet network, each peer shows the meaning of what it does not hold, and holds what it must and no more. */
 record HoldsKeepToTheRules(Scene scene) implements Expectation.Judge {

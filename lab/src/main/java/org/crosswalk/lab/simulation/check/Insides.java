@@ -7,7 +7,7 @@ import org.crosswalk.lab.sequential.FreshEngines;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.MemoryStore;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** What the simulator reads of the peers' logs. It judges quiet phases by running them one transaction at a time. */

@@ -3,7 +3,7 @@ package org.crosswalk.lab.simulation.check;
 import java.util.List;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Promise 2, under any fault: where both tickets of a transaction can come, by whatever routes, both show or neither. */
 record MarkedPairsStayTogether(Scene scene) implements Checker {

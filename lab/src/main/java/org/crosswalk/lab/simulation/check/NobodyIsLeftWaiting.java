@@ -1,7 +1,7 @@
 package org.crosswalk.lab.simulation.check;
 
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.protocol.Hold;
+import org.crosswalk.model.api.Hold;
 
 /** Promises 1 and 2: once all peers are back, none waits for another, and none is still recovering. */
 record NobodyIsLeftWaiting(Scene scene) implements Checker {

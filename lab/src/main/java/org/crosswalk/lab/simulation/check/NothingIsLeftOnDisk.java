@@ -2,8 +2,8 @@ package org.crosswalk.lab.simulation.check;
 
 import java.util.List;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.store.Batch;
 
 /** Promise 4: in a quiet network, no peer has stored work left to do. */
 final class NothingIsLeftOnDisk implements Expectation.Judge {

@@ -8,8 +8,8 @@ import java.util.Set;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Mark;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
 import org.jspecify.annotations.Nullable;
 
 /**

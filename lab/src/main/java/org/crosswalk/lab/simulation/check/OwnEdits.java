@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /**
  * What a peer must show of a transaction that it has acknowledged. An edit may give way only to what that same transaction does

@@ -14,8 +14,8 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.simulation.script.Change;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Step;
 
 /**
  * Promise 3: by the time a transaction is acknowledged, its origin has shown all of its edits together. A transaction that lifts

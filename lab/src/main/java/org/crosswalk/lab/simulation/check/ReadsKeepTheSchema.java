@@ -3,7 +3,7 @@ package org.crosswalk.lab.simulation.check;
 import java.util.List;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
+import org.crosswalk.model.api.Step;
 
 /** Promise 3: after every step, a peer's tables keep all of its constraints. */
 public final class ReadsKeepTheSchema implements Checker {

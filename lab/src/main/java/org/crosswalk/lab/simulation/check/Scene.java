@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.network.Network;
-import org.crosswalk.protocol.Hold;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.network.Network;
 
 /** What checkers may look at: the network, its peers, and the transactions that were sent. */
 public final class Scene {

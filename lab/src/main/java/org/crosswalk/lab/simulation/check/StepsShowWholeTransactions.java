@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Promise 2, exactly, between two quiet phases in which one origin has edited and nothing has failed. After each step, another peer's tables

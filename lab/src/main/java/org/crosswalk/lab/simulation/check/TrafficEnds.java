@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.lab.sim.Host;
-import org.crosswalk.protocol.Status;
+import org.crosswalk.model.api.Status;
 
 /** Promises 4 and 5: after the last edit and the last fault, work ends soon, queues drain, and only heartbeats flow. */
 final class TrafficEnds implements Checker {

@@ -14,13 +14,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Draws a transaction with an {@link Aim} from what a peer shows, whatever its schema. */
 public final class AimedEdits {

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Network;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Network;
 
 /** A network's definition, as the text of its files. */
 public record Blueprint(List<Member> members, Text mappings) {

@@ -7,10 +7,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Draws what a registrar does at a {@link Campus}: registrations, sheets of grades, corrections and the like. */
 final class CampusEdits {

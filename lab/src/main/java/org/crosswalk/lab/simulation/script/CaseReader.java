@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Reads a case as the simulator prints it. Unlike its seed, the text outlasts changes to the engine and to what is drawn. */
 public final class CaseReader {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /**
  * Edits by which a transaction can be recognised at any peer, under any fault. Every peer has two more tables, the

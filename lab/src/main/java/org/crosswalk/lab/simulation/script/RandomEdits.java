@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.Values;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /** Draws a transaction from what a peer shows. Values are few, so that they often meet, and some edits are refused. */
 public final class RandomEdits {

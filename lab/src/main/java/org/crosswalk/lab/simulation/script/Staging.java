@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.crosswalk.network.Mapping;
+import org.crosswalk.model.network.Mapping;
 
 /** Draws the episodes of the {@linkplain Feature#STAGED staged} features. Each has at most one fault, and ends quietly. */
 final class Staging {

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sequential.Contrast;
 import org.crosswalk.lab.sequential.FreshEngines;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Tables;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.junit.jupiter.api.Tag;
+import org.crosswalk.model.api.Step;
 import org.junit.jupiter.api.Test;
 
 /** Shows that each judge of a quiet network objects to a sabotaged input. An exam is three numbers: id, seat and grade. */

@@ -4,18 +4,18 @@ import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.crosswalk.definition.NetworkReader;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.protocol.Edit;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** North's exams go to west, which wants grades below 10 and each seat once. */
 public final class Registers {

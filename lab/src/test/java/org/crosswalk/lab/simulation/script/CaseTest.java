@@ -1,13 +1,13 @@
 package org.crosswalk.lab.simulation.script;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
-import java.util.Set;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.List;
-import org.crosswalk.network.Mapping;
+import java.util.Set;
+import org.crosswalk.model.network.Mapping;
 import org.junit.jupiter.api.Test;
 
 class CaseTest {
@@ -43,8 +43,17 @@ class CaseTest {
     }
 
     private static boolean inventsAKeyBesideAnotherId(Mapping mapping) {
-        List<Integer> bound = mapping.body().stream().flatMap(atom -> atom.terms().stream()).flatMap(term -> term.value().slots().stream()).toList();
-        return mapping.head().stream().anyMatch(atom -> atom.terms().stream().filter(term -> !bound.containsAll(term.value().slots())).map(term -> atom.table().key().contains(term.column())).distinct().count() == 2);
+        List<Integer> bound = mapping.body().stream()
+                .flatMap(atom -> atom.terms().stream())
+                .flatMap(term -> term.value().slots().stream())
+                .toList();
+        return mapping.head().stream()
+                .anyMatch(atom -> atom.terms().stream()
+                                .filter(term -> !bound.containsAll(term.value().slots()))
+                                .map(term -> atom.table().key().contains(term.column()))
+                                .distinct()
+                                .count()
+                        == 2);
     }
 
     @Test

@@ -22,9 +22,9 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.replay.Tally;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Which writer is to be held for what readers see. */

@@ -9,7 +9,7 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.protocol.Outcome;
+import org.crosswalk.model.api.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** What it takes to try changes against the constraints, on the peer's rows or on a branch of them. */

@@ -15,9 +15,9 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.ValueException;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /** The schema's rules, and the visible rows that have given values. */

@@ -2,7 +2,7 @@ package org.crosswalk.core.admission.holds;
 
 import java.util.List;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Why the visible rows cannot stay as they are.

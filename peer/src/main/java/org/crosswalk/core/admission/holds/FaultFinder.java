@@ -21,8 +21,8 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One search for faults among the rows of a trial. */

@@ -9,9 +9,9 @@ import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Rules;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

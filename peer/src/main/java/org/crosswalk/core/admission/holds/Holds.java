@@ -16,10 +16,10 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Shows what has had its turn, less what would break a constraint, and refuses own transactions that would. */

@@ -20,7 +20,7 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,15 +161,15 @@ final class LargeStep {
         if (trial.rows().isEmpty()) {
             return;
         }
-        Map<Address, Outlook> outlooks = new LinkedHashMap<>();
+        Map<RowAddress, Outlook> outlooks = new LinkedHashMap<>();
         visibility.with(preview, () -> {
             trial.refresh();
-            Map<Address, Value[]> known = byAddress(TrialRow::now);
+            Map<RowAddress, Value[]> known = byAddress(TrialRow::now);
             List<TrialRow> toCheck = new ArrayList<>(trial.rows());
             for (TrialRow item : trial.rows()) {
                 item.isUntested = checksAll;
                 addFormer(item, touched.get(item.row.id), toCheck);
-                for (Address address : addresses(item)) {
+                for (RowAddress address : addresses(item)) {
                     StepParts.Entry drafted = prepared.draft().get(address.rel(), address.key());
                     outlooks.put(address, new Outlook(drafted, rowAt(address, known)));
                     item.isUntested |= drafted != null;
@@ -181,7 +181,7 @@ final class LargeStep {
             checks.allFaults(toCheck).forEach(fault -> faulty.add(fault.row().id));
             checks.noteCollisions(prepared);
         });
-        Map<Address, Value[]> known = byAddress(item -> item.before);
+        Map<RowAddress, Value[]> known = byAddress(item -> item.before);
         outlooks.forEach(
                 (address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
         checks.conclude(pieces, prepared);
@@ -198,22 +198,22 @@ final class LargeStep {
         }
     }
 
-    private Map<Address, Value[]> byAddress(Function<TrialRow, Value @Nullable []> shown) {
-        Map<Address, Value[]> known = new HashMap<>();
+    private Map<RowAddress, Value[]> byAddress(Function<TrialRow, Value @Nullable []> shown) {
+        Map<RowAddress, Value[]> known = new HashMap<>();
         for (TrialRow item : trial.rows()) {
             if (shown.apply(item) instanceof Value[] row) {
-                known.put(Address.of(item.row.rel, row), row);
+                known.put(RowAddress.of(item.row.rel, row), row);
             }
         }
         return known;
     }
 
-    private Value @Nullable [] rowAt(Address address, Map<Address, Value[]> known) {
+    private Value @Nullable [] rowAt(RowAddress address, Map<RowAddress, Value[]> known) {
         return known.get(address) instanceof Value[] row ? row : address.find(visibility);
     }
 
     /** All under which the item shows, would show, or has been seen to do either. */
-    private List<Address> addresses(TrialRow item) {
+    private List<RowAddress> addresses(TrialRow item) {
         Row row = item.row;
         if (row.rel.isBindings) {
             return List.of();
@@ -222,13 +222,13 @@ final class LargeStep {
         boolean hasMore = false;
         for (Value[] values : Arrays.asList(item.before, item.now())) {
             List<Value> key =
-                    values == null ? row.key : Address.of(row.rel, values).key();
+                    values == null ? row.key : RowAddress.of(row.rel, values).key();
             hasMore |= !key.equals(row.key) && others.add(key);
         }
         if (hasMore) {
             prepared.draft().setOtherKeys(row.id, others);
         }
         others.add(row.key);
-        return others.stream().map(key -> new Address(row.rel, key)).toList();
+        return others.stream().map(key -> new RowAddress(row.rel, key)).toList();
     }
 }

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The steps that are being prepared for large waves, while those arrive. */

@@ -7,9 +7,9 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.protocol.Outcome;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** An own transaction shows at once, so it is refused if under the present holds it would break a constraint or not count. */

@@ -9,9 +9,9 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.StepParts;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A step that has been worked out under the present holds, and found to have no fault. Taking it reads next to no row. */
@@ -55,12 +55,16 @@ final class PreparedStep {
     }
 
     /** In place of what the draft has there, the step takes an address from one row to another. Null is no row. */
-    void set(Address address, StepParts.@Nullable Entry drafted, Value @Nullable [] before, Value @Nullable [] after) {
+    void set(
+            RowAddress address,
+            StepParts.@Nullable Entry drafted,
+            Value @Nullable [] before,
+            Value @Nullable [] after) {
         replace(address, drafted, hash(before), StepMaker.placeholders(after) - StepMaker.placeholders(before), after);
     }
 
     /** The same after what the draft has there. */
-    void append(Address address, Value @Nullable [] before, Value @Nullable [] after) {
+    void append(RowAddress address, Value @Nullable [] before, Value @Nullable [] after) {
         if (draft.get(address.rel(), address.key()) instanceof StepParts.Entry drafted) {
             int more = drafted.morePlaceholders() + StepMaker.placeholders(after) - StepMaker.placeholders(before);
             replace(address, drafted, drafted.hashBefore(), more, after);
@@ -70,7 +74,11 @@ final class PreparedStep {
     }
 
     private void replace(
-            Address address, StepParts.@Nullable Entry drafted, long hashBefore, int more, Value @Nullable [] after) {
+            RowAddress address,
+            StepParts.@Nullable Entry drafted,
+            long hashBefore,
+            int more,
+            Value @Nullable [] after) {
         StepParts.Entry entry =
                 hash(after) == hashBefore ? null : new StepParts.Entry(address.changeTo(after), hashBefore, more);
         draft.replace(address.rel(), address.key(), drafted, entry);

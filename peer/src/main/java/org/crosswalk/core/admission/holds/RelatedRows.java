@@ -16,8 +16,8 @@ import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
 final class RelatedRows {

@@ -19,7 +19,7 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Brings a trial to its end: holds and lifts until the rows have no fault, and stores the holds that are left. */
 final class Settlement {

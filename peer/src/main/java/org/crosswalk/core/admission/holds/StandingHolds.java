@@ -14,12 +14,12 @@ import org.crosswalk.core.admission.LargeScan;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The holds in the store, each with its reason and its footprint, and by slot those that read or write it. */

@@ -17,10 +17,10 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.storage.Meta;
-import org.crosswalk.protocol.Step;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what a trial has changed into a step for readers, and names the transactions that it shows. */
@@ -109,20 +109,20 @@ final class StepMaker {
     }
 
     interface ChangeVisitor {
-        void visit(Address address, Value @Nullable [] before, Value @Nullable [] after);
+        void visit(RowAddress address, Value @Nullable [] before, Value @Nullable [] after);
     }
 
     static void forEachChange(Trial trial, ChangeVisitor visitor) {
-        Map<Address, Value @Nullable []> before = new HashMap<>();
-        Map<Address, Value @Nullable []> after = new LinkedHashMap<>();
+        Map<RowAddress, Value @Nullable []> before = new HashMap<>();
+        Map<RowAddress, Value @Nullable []> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
             if (item.isChanged() && item.before instanceof Value[] values) {
-                Address address = Address.of(item.row.rel, values);
+                RowAddress address = RowAddress.of(item.row.rel, values);
                 before.put(address, values);
                 after.putIfAbsent(address, null);
             }
             if (item.isChanged() && item.now() instanceof Value[] values) {
-                after.put(Address.of(item.row.rel, values), values);
+                after.put(RowAddress.of(item.row.rel, values), values);
             }
         }
         after.forEach((address, now) -> {

@@ -16,8 +16,8 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
 
 /** Under {@code strict_order}, finds the transactions that show although an earlier one of their origin is held. */
 final class StrictOrder {

@@ -23,9 +23,9 @@ import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that may change in the next step, while writers are uncovered and held by way of trial. It tells the standing holds what is touched. */
@@ -188,7 +188,7 @@ final class Trial {
         }
         for (TrialRow item : looked) {
             boolean isChanged = item.see(visibility.view(item.row));
-            item.follower = visibility.hasHolds() ? Followers.first(item.row, visibility, plan.self) : Tau.NONE;
+            item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
             if (!standing.isEmpty()) {
                 standing.disturbWriters(Footprint.slot(item.row.id));

@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Route;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Variable;
 
 /** A mapping makes one column of the network from another. */
 record ColumnFlow(Column from, Column to) {

@@ -12,11 +12,11 @@ import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Atoms;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Value;
 
 /** Makes the {@link EffectGraph}, from each head of the network outwards. */
 final class GraphMaker {

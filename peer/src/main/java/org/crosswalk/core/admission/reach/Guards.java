@@ -10,8 +10,8 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The rows by which this peer's mappings route subjects. It adds indexes, so it must be made before the first row is stored. */

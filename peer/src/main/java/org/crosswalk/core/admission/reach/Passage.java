@@ -4,10 +4,10 @@ import java.util.Collections;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.program.Atoms;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
 
 /** How one mapping passes on an effect from one atom of its body to one head. */
 final class Passage {

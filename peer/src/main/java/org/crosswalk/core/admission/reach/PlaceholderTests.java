@@ -9,9 +9,9 @@ import java.util.Map;
 import org.crosswalk.core.admission.reach.ColumnFlow.Column;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression.Variable;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Variable;
 
 /**
  * The mappings that join, compare or compute with a column that may hold a placeholder. When that is bound they give

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Route;
-import org.crosswalk.value.Expression.Literal;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Expression.Literal;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Which {@linkplain Place places} of this peer a change of some head can affect. It is made at the start, so that no outage has to pay for it. */

@@ -9,11 +9,11 @@ import java.util.Set;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Seal;
-import org.crosswalk.network.Mapping.Atom;
-import org.crosswalk.network.Mapping.Term;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Expression.Variable;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

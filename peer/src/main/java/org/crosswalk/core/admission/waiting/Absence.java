@@ -2,9 +2,9 @@ package org.crosswalk.core.admission.waiting;
 
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * What a wave waits for: that one peer hears from another. With the same peer twice, it is that peer's seal.

@@ -21,7 +21,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Files the changes of one message or own transaction as pending, and works out from their provenance which waves they need. */

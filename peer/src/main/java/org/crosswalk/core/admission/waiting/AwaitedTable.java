@@ -6,9 +6,9 @@ import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 
 /** Chooses the table under which a transaction that waits is listed. */
 final class AwaitedTable {

@@ -7,10 +7,10 @@ import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Says whether a sealed wave lacks something here, and remembers how a wave that is still stuck elsewhere came to show. */

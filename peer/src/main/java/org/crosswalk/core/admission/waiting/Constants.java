@@ -12,7 +12,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 
 /** Keeps {@link Reach} true to the rows: a constant outside a key counts only while no row of its table has had another value too. */
 final class Constants {

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Pages;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 
 /** Finds the greatest set of waves that may show together, and parks those that wait for a peer. */
 final class Decision {

@@ -17,9 +17,9 @@ import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.protocol.Hold;
-import org.crosswalk.store.Batch;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each wave from readers until it has its turn. It takes arrivals from the engine, and seals and notices from delivery. */

@@ -10,8 +10,8 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Encoder;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -18,11 +18,11 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** What this peer's own rows tell of whether a stuck change matters here. */
 final class LocalFacts {

@@ -13,8 +13,8 @@ import org.crosswalk.core.admission.reach.Reach;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
 final class MissedChanges {

@@ -16,8 +16,8 @@ import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.value.Tau;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Says of a change that is stuck at this peer what others need to know of it, without its values. */

@@ -9,7 +9,7 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** Which open waves must show no later than another. */

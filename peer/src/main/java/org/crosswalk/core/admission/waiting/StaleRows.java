@@ -15,7 +15,7 @@ import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.value.Tau;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**

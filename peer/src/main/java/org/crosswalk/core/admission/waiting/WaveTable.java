@@ -11,10 +11,10 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.SpillMap;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.store.Batch;
-import org.crosswalk.store.Decoder;
-import org.crosswalk.store.Encoder;
-import org.crosswalk.value.Tau;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The open waves: the active ones, which each decision looks at, and the parked ones, which are listed and may lie on disk. */

@@ -11,8 +11,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.value.Expression;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Expression;
 
 /** The body of a mapping, in which each key column and each constant has a slot too. */
 final class Body {

@@ -7,8 +7,8 @@ import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
 
 /** Renames the ids that are invented on a cycle. Named by the keys of their body rows, each lap would have invented one more. */
 final class Echoes {

@@ -14,11 +14,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Value;
 
 /** Between which columns values went, by the columns' names. Cells that a mapping left out count, and so do placeholder parents. */
 final class Flows {

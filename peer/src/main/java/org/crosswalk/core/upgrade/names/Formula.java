@@ -1,9 +1,9 @@
 package org.crosswalk.core.upgrade.names;
 
 import java.util.List;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Type;
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 
 /** How the value of one column of a head was made from the slots of a body. */
 sealed interface Formula {

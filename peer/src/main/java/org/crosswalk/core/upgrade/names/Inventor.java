@@ -12,9 +12,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the head terms of one mapping into {@link Formula}s, and so decides what each invented variable is named by. */

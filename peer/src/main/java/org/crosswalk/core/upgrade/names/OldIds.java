@@ -2,7 +2,7 @@ package org.crosswalk.core.upgrade.names;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
-import org.crosswalk.network.Mapping;
+import org.crosswalk.model.network.Mapping;
 
 /** The numbers that earlier releases made from names. */
 public final class OldIds {

@@ -11,12 +11,12 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Network;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Expression;
-import org.crosswalk.value.Value;
-import org.crosswalk.value.ValueException;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
 
 /** Names placeholders as the releases up to format 9 did. */
 public final class OldNames {

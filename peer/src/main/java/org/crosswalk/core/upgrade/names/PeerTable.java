@@ -1,8 +1,8 @@
 package org.crosswalk.core.upgrade.names;
 
 import java.util.List;
-import org.crosswalk.network.Table;
-import org.crosswalk.value.Type;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
 
 /** One table at one peer. */
 record PeerTable(String peer, Table table) {

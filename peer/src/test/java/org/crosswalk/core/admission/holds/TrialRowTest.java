@@ -2,7 +2,7 @@ package org.crosswalk.core.admission.holds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.crosswalk.value.Value;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 class TrialRowTest {

@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.program.Places;
-import org.crosswalk.definition.NetworkReader;
-import org.crosswalk.network.Mapping;
-import org.crosswalk.network.Table;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Table;
 import org.junit.jupiter.api.Test;
 
 /** In each network, a change of the mapping named {@code stuck} has not got from north to west. Far asks what it may bring. */

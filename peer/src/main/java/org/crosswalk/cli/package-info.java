@@ -1,5 +1,0 @@
-/** The command line: one class for each command. */
-@NullMarked
-package org.crosswalk.cli;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,93 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the transactions that cannot do without a held one. */
+final class HeldWith {
+    private HeldWith() {}
+
+    /**
+     * The first that shows in an item, or none. It brings a value that was computed from the held one, takes a key that only
+     * the hold keeps, or updates a row that only the held one supports. An own one is held only for the last, behind an own insert.
+     */
+    static Tau first(Row row, Visibility visibility, int self) {
+        List<Tau> found = new ArrayList<>(1);
+        visibility.forEachShown(row, (shown, event) -> {
+            // A transaction that is partly archived was looked at when it was all in hand.
+            if (found.isEmpty()
+                    && !event.counted
+                    && event.tau.txn().isAfter(row.baseTau)
+                    && (event.txn.origin() == self
+                            ? followsOwnInsert(row, shown, event, visibility)
+                            : follows(row, shown, event, visibility))) {
+                found.add(event.txn);
+            }
+        });
+        return found.isEmpty() ? Tau.NONE : found.getFirst();
+    }
+
+    private static boolean follows(Row row, State shown, Event event, Visibility visibility) {
+        if (event.body.needs(event.txn).any(visibility::isHeld)) {
+            return true;
+        }
+        boolean givesValues = (event.kind == State.START || event.kind == State.CHANGE) && event.body.isForReaders();
+        if (row.rel.isBindings || !givesValues || !mayHaveHeldBefore(row, event, visibility)) {
+            return false;
+        }
+        Life visible = shown.live(row.rel);
+        Life before = row.stateAt(event.tau.txn().previous()).live(row.rel);
+        return isSupport(event)
+                ? takesKeptKey(event, visible, before)
+                : updatesHiddenRow(event, visible, before)
+                        && row.events.stream()
+                                .noneMatch(other -> other.tau.isOfSameTxn(event.tau)
+                                        && isSupport(other)
+                                        && visibility.shows(other));
+    }
+
+    private static boolean followsOwnInsert(Row row, State shown, Event event, Visibility visibility) {
+        Tau insert = event.body.birth().txn();
+        return event.kind == State.EDIT
+                && !row.rel.isBindings
+                && insert.origin() == event.txn.origin()
+                && visibility.isHeld(insert)
+                && updatesHiddenRow(
+                        event,
+                        shown.live(row.rel),
+                        row.stateAt(event.tau.txn().previous()).live(row.rel));
+    }
+
+    private static boolean isSupport(Event event) {
+        return event.kind == State.START && event.body.exists();
+    }
+
+    private static boolean mayHaveHeldBefore(Row row, Event event, Visibility visibility) {
+        return row.shownBase != row.base
+                || row.events.stream().anyMatch(other -> other.tau.isBefore(event.tau) && visibility.isHeld(other));
+    }
+
+    private static boolean takesKeptKey(Event start, @Nullable Life visible, @Nullable Life before) {
+        return visible != null
+                && !visible.births.has(start.body.birth())
+                && (before == null || !before.births.has(visible.birth))
+                && visible.since.isBefore(start.tau.txn());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // GONE is a marker.
+    private static boolean updatesHiddenRow(Event event, @Nullable Life visible, @Nullable Life before) {
+        return before != null
+                && (visible == null || !visible.births.any(before.births::has))
+                && Arrays.stream(event.body.cells()).anyMatch(cell -> cell != null && cell != Cell.GONE)
+                && (event.body.birth().isNone() || before.births.has(event.body.birth()));
+    }
+}

@@ -1,0 +1,315 @@
+package org.crosswalk.core.edit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.KeyedEdit;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.request.Expectations;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Plain SQL on what a peer shows: runs the edits of one transaction with their actions, and keeps the net result of each row. */
+public final class EditRunner {
+
+    private final Drafts drafts;
+    private final Plan plan;
+    private final Constraints constraints;
+    private final Tables shown;
+    private final Tables all;
+
+    private final Map<Value, Value> fills = new HashMap<>();
+    private final List<Runnable> restrictions = new ArrayList<>();
+    private boolean actsOnlyOnExpected;
+
+    EditRunner(Plan plan, Constraints constraints, Tables shown, Tables all) {
+        this.plan = plan;
+        this.constraints = constraints;
+        this.shown = shown;
+        this.all = all;
+        drafts = new Drafts(constraints, shown);
+    }
+
+    public void run(Edit.OfRow edit) {
+        Rel rel = plan.rel(edit.table().name());
+        switch (edit) {
+            case Edit.Insert insert -> insert(rel, insert.cells());
+            case Edit.Upsert upsert -> upsert(rel, upsert.cells());
+            case Edit.Update update -> update(existing(rel, update.key(), find(rel, update.key())), update.cells());
+            case Edit.Delete delete -> {
+                actsOnlyOnExpected |= delete.isOnlyExpected();
+                delete(rel, delete.key());
+            }
+        }
+    }
+
+    /** A row that a cascade has just deleted may still be deleted by name. */
+    private void delete(Rel rel, List<Value> key) {
+        Draft draft = existing(
+                rel, key, find(rel, key) instanceof Draft found ? found : drafts.deletedByAction(key(rel), key));
+        draft.isDeletedByAction = false;
+        change(draft, null);
+    }
+
+    /** If a delete has asked for that, no action may have reached a row that its author did not know of. */
+    void requireExpected(List<Edit.Expect> expects) {
+        if (!actsOnlyOnExpected) {
+            return;
+        }
+        Set<List<Object>> expected = expects.stream()
+                .map(expect -> List.<Object>of(expect.table().name(), expect.key()))
+                .collect(Collectors.toSet());
+        for (Draft draft : drafts.all()) {
+            if (draft.isActedOn && !draft.isNamed && draft.base != null) {
+                Table table = draft.rel.table;
+                List<Value> key = draft.base.at(draft.rel.key);
+                Editor.require(
+                        expected.contains(List.of(table.name(), key)),
+                        Expectations.STALE,
+                        () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
+            }
+        }
+    }
+
+    List<Draft> drafts() {
+        return drafts.all();
+    }
+
+    /** After the last edit. A typed reference is spelled as its parent is. */
+    void finish() {
+        restrictions.forEach(Runnable::run);
+        for (Draft child : drafts.all()) {
+            for (Reference reference : constraints.of(child.rel).parents()) {
+                int[] columns = reference.child().columns();
+                if (!child.isDeleted
+                        && child.hasTyped(columns)
+                        && Arrays.stream(columns).anyMatch(column -> child.rel.mayBeUnknown[column])) {
+                    for (Draft parent :
+                            drafts.find(reference.parent(), reference.child().of(child.values))) {
+                        IntStream.range(0, columns.length)
+                                .forEach(i -> child.spelled[columns[i]] =
+                                        parent.spelled[reference.parent().columns()[i]]);
+                    }
+                }
+            }
+        }
+    }
+
+    private Columns key(Rel rel) {
+        return constraints.of(rel).key();
+    }
+
+    private static Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
+        Editor.require(
+                draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
+        requireNonNull(draft).isNamed = true;
+        return draft;
+    }
+
+    @Nullable
+    Draft find(Rel rel, List<Value> key) {
+        Value[] values = new Value[key.size()];
+        Arrays.setAll(values, i -> resolve(key.get(i)));
+        List<Draft> found = drafts.find(key(rel), values);
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private Value resolve(Value value) {
+        boolean isOldName = Unknown.NAMED.is(value)
+                && plan.owners.stream().allMatch(owner -> shown.row(owner, List.of(value)) == null);
+        Value name = isOldName ? KeyedEdit.named(shown, value) : value;
+        return name.isReal() ? name : fills.getOrDefault(name, shown.binding.resolve(name));
+    }
+
+    private Value[] widen(Rel rel, Map<Integer, Value> cells) {
+        Value[] values = new Value[rel.width];
+        Arrays.setAll(
+                values,
+                c -> resolve(cells.getOrDefault(c, rel.table.columns().get(c).defaultValue())));
+        return values;
+    }
+
+    public static List<Value> pick(Value[] values, int[] columns) {
+        Value[] some = new Value[columns.length];
+        Arrays.setAll(some, i -> values[columns[i]]);
+        return List.of(some);
+    }
+
+    /** It also corrects an own row that is held. */
+    private void upsert(Rel rel, Map<Integer, Value> cells) {
+        List<Value> key = pick(widen(rel, cells), rel.key);
+        if (find(rel, key) == null
+                && shown.row(rel, key) == null
+                && all.row(rel, key) instanceof Image held
+                && held.own() != null) {
+            drafts.open(held);
+        }
+        if (find(rel, key) instanceof Draft draft) {
+            Image unhidden = all.row(rel, key);
+            cells.forEach((column, value) ->
+                    draft.repeated.set(column, rel.keyPlace[column] < 0 && !rel.isName(column) && value.isReal()));
+            draft.isNamed = true;
+            update(
+                    draft,
+                    Maps.filterEntries(cells, cell -> !isRepeated(draft, unhidden, cell.getKey(), cell.getValue())));
+        } else {
+            insert(rel, cells);
+        }
+    }
+
+    private void insert(Rel rel, Map<Integer, Value> cells) {
+        Value[] values = widen(rel, cells);
+        requireFree(rel, values, null);
+        pinChildren(rel, values);
+        cells.keySet().forEach(drafts.add(rel, values).typed::set);
+        for (Reference reference : constraints.of(rel).parents()) {
+            Editor.require(
+                    reference.parent().access().isKey()
+                            || drafts.find(reference.parent(), reference.child().of(values))
+                                            .size()
+                                    < 2,
+                    "foreign_key",
+                    () -> "two rows of " + reference.declared().parent() + " have the values that a new row refers to");
+        }
+    }
+
+    private void requireFree(Rel rel, Value[] values, @Nullable Draft but) {
+        Draft other = find(rel, pick(values, rel.key));
+        Editor.require(
+                other == null || other == but,
+                "duplicate_key",
+                () -> rel.table.describe(rel.table.key(), pick(values, rel.key)) + " already exists");
+    }
+
+    private void update(Draft draft, Map<Integer, Value> cells) {
+        Value[] values = draft.values.clone();
+        cells.forEach((column, typed) -> {
+            Value value = resolve(typed);
+            boolean isKey = draft.rel.keyPlace[column] >= 0;
+            boolean isReference = draft.rel.isReference[column];
+            if (Unknown.BLANK.is(value) || ((isKey || isReference) && value.equals(values[column]))) {
+                return;
+            }
+            values[column] = value;
+            if (isKey
+                    && !isReference
+                    && value.isReal()
+                    && draft.rel.mayBeUnknown[column]
+                    && Unknown.canBeBound(draft.spelled[column])) {
+                draft.isFilled = true;
+                fills.put(draft.spelled[column], value);
+            } else {
+                draft.typed.set(column);
+                draft.spelled[column] = value;
+            }
+        });
+        requireFree(draft.rel, values, draft);
+        if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
+            pinChildren(draft.rel, values);
+        }
+        change(draft, values);
+    }
+
+    /** Before a second row gets these UNIQUE values, the children of the first are told whose they are. */
+    private void pinChildren(Rel rel, Value[] values) {
+        for (Reference reference : constraints.of(rel).children()) {
+            Value[] wanted = reference.parent().id() == key(rel).id()
+                    ? null
+                    : reference.parent().of(values);
+            for (Draft parent : drafts.find(reference.parent(), wanted)) {
+                drafts.find(reference.child(), wanted)
+                        .forEach(child -> child.parents.putIfAbsent(reference.declared(), parent));
+            }
+        }
+    }
+
+    /** Gives a row these values, or with null deletes it, and acts on its children. */
+    private void change(Draft parent, Value @Nullable [] values) {
+        Value[] old = parent.values;
+        parent.isDeleted = values == null;
+        drafts.set(parent, values == null ? old : values);
+        for (Reference reference : constraints.of(parent.rel).children()) {
+            for (Draft child : drafts.find(
+                    reference.child(),
+                    reference.parent().differ(old, values) ? reference.parent().of(old) : null)) {
+                if (child.parents.getOrDefault(reference.declared(), parent) == parent && !child.isDeleted) {
+                    act(parent, reference, child);
+                }
+            }
+        }
+    }
+
+    /** SQL's ON DELETE and ON UPDATE. A child that refers only by a placeholder follows by itself. */
+    private void act(Draft parent, Reference reference, Draft child) {
+        Table.ForeignKey declared = reference.declared();
+        Table.Action action = parent.isDeleted ? declared.onDelete() : declared.onUpdate();
+        int[] columns = reference.child().columns();
+        List<Value> spelled = pick(child.spelled, columns);
+        List<Value> old = pick(child.values, columns);
+        boolean isFill = !parent.hasTyped(reference.parent().columns()) || spelled.equals(old);
+        boolean hasOwnId = child.base != null
+                && parent.hasTyped(reference.parent().columns())
+                && child.base.cells().get(columns[0]).stream()
+                        .anyMatch(cell -> cell.route().size() == 1
+                                && cell.value().isReal()
+                                && cell.value().equals(old.getFirst()));
+        if (!parent.isDeleted
+                && !hasOwnId
+                && !spelled.stream().allMatch(Value::isReal)
+                && (isFill || action == Table.Action.CASCADE)) {
+            Value[] values = child.values.clone();
+            IntStream.range(0, columns.length)
+                    .forEach(i -> values[columns[i]] =
+                            parent.values[reference.parent().columns()[i]]);
+            change(child, values);
+        } else if (action == Table.Action.RESTRICT || (action == Table.Action.NO_ACTION && !spelled.equals(old))) {
+            restrictions.add(() -> Editor.require(
+                    child.isDeleted || !pick(child.values, columns).equals(old),
+                    "foreign_key",
+                    () -> child.rel.table.describe(declared.columns(), old) + " still refers to " + declared.parent()));
+        } else if (action != Table.Action.NO_ACTION) {
+            child.isActedOn = true;
+            parent.released.addAll(spelled);
+            if (child.base != null) {
+                child.base
+                        .cells()
+                        .get(columns[0])
+                        .forEach(cell -> parent.released.add(shown.binding.local(cell.value())));
+            }
+            if (parent.isDeleted && action == Table.Action.CASCADE) {
+                child.isDeletedByAction = true;
+                change(child, null);
+            } else {
+                update(child, declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)));
+                child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
+            }
+        }
+    }
+
+    /** An upsert names all cells of its row. One that repeats an entered value, with no other waiting behind a hold, is no news. */
+    private static boolean isRepeated(Draft draft, @Nullable Image unhidden, int column, Value value) {
+        return draft.base != null
+                && unhidden != null
+                && draft.values[column].equals(value)
+                && unhidden.values()[column].equals(value)
+                && (value instanceof Value.Null || draft.base.winner(column).kind() == Cell.Kind.ENTERED);
+    }
+}

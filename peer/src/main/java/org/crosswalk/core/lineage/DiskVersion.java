@@ -1,0 +1,10 @@
+package org.crosswalk.core.lineage;
+
+/**
+ * A durable state of a peer's disk.
+ *
+ * @param life the clock at which its latest recovery began, or 0 if it has had none
+ * @param run the random name of the start that wrote it
+ * @param turn a count that grows only in synced turns
+ */
+public record DiskVersion(long life, long run, long turn) {}

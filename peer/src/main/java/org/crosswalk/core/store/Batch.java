@@ -1,0 +1,283 @@
+package org.crosswalk.core.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** The store as the current turn sees it. The turn's writes reach the store together, at its end. */
+public final class Batch {
+    public static final byte[] NOTHING = {};
+
+    private static final byte[] DELETED = {};
+
+    private final Store store;
+    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<String, Long> counters = new HashMap<>();
+    /** Each with the value that it has in the store. */
+    private final Map<String, Long> changedCounters = new HashMap<>();
+
+    /** How to take back each change since the first mark, and where in that list each mark stands. */
+    private final List<Runnable> undoing = new ArrayList<>();
+
+    private final List<Runnable> keeping = new ArrayList<>();
+    private final Deque<Integer> marks = new ArrayDeque<>();
+
+    /** For a branch: the batch that its own counters are added to, and what it does at each {@link #pace}. */
+    private final @Nullable Batch trunk;
+
+    private Runnable pacer;
+    private long bytesPut;
+
+    public Batch(Store store) {
+        this(store, null, () -> {});
+    }
+
+    private Batch(Store store, @Nullable Batch trunk, Runnable pacer) {
+        this.store = store;
+        this.trunk = trunk;
+        this.pacer = pacer;
+    }
+
+    /** A batch that lasts many turns, and is then merged or dropped. It may add to counters while this one does. */
+    public Batch branch(Branch branch, Runnable mayPause) {
+        return new Batch(branch, this, mayPause);
+    }
+
+    /** Another batch of the same store, for what need not be written with the turn. */
+    public Batch beside() {
+        return new Batch(store);
+    }
+
+    public void merge(Batch branch) {
+        writes.putAll(branch.writes);
+        branch.counters.forEach(this::count);
+    }
+
+    /** Marks a place in a long loop, at which work on a branch may pause. */
+    public void pace() {
+        pacer.run();
+    }
+
+    /** The pacer may pause the work, or end it with an exception. */
+    public void paceBy(Runnable other) {
+        pacer = other;
+    }
+
+    /** A measure of the work so far. */
+    public long bytesPut() {
+        return bytesPut;
+    }
+
+    /** Takes over the writes of a batch on a {@link Branch}. This one has changed none of their keys or counters. */
+    public void takeOver(Batch branch) {
+        writes.putAll(branch.writes);
+        branch.changedCounters.keySet().forEach(name -> setCounter(name, branch.counter(name)));
+    }
+
+    public byte @Nullable [] get(Encoder key) {
+        return get(key.toBytes());
+    }
+
+    public void put(Encoder key, Encoder value) {
+        put(key, value.toBytes());
+    }
+
+    public void put(Encoder key, byte[] value) {
+        write(key.toBytes(), value);
+    }
+
+    public void delete(Encoder key) {
+        delete(key.toBytes());
+    }
+
+    public void delete(byte[] key) {
+        write(key, DELETED);
+    }
+
+    public long counter(String name) {
+        if (trunk != null) {
+            return trunk.counter(name) + counters.getOrDefault(name, 0L);
+        }
+        Long known = counters.get(name);
+        if (known != null) {
+            return known;
+        }
+        byte[] stored = store.get(Space.COUNTER.key().text(name).toBytes());
+        long value = stored == null ? 0 : new Decoder(stored).number();
+        counters.put(name, value);
+        return value;
+    }
+
+    /** Whether a look for what this counts can be spared. A branch has to look, so that it learns of any that come. */
+    public boolean hasNone(String counter) {
+        return trunk == null && counter(counter) == 0;
+    }
+
+    /** Taus and counters share their names. */
+    public Tau tau(String name) {
+        return get(Space.COUNTER.key().text(name)) instanceof byte[] stored ? new Decoder(stored).tau() : Tau.NONE;
+    }
+
+    public void setTau(String name, Tau tau) {
+        put(Space.COUNTER.key().text(name), new Encoder().tau(tau));
+    }
+
+    public void setCounter(String name, long value) {
+        long before = counter(name);
+        if (trunk != null) {
+            onUndo(() -> counters.merge(name, before - value, Long::sum));
+            counters.merge(name, value - before, Long::sum);
+        } else if (before != value) {
+            onUndo(() -> counters.put(name, before));
+            counters.put(name, value);
+            changedCounters.putIfAbsent(name, before);
+        }
+    }
+
+    /** Adds to a counter, and returns its new value. */
+    public long count(String name, long more) {
+        long value = counter(name) + more;
+        setCounter(name, value);
+        return value;
+    }
+
+    /** Visits every key with this prefix. Keys that the visitor writes may or may not be visited. */
+    public void forEach(Encoder prefix, BiConsumer<byte[], byte[]> visitor) {
+        scan(prefix, prefix, (key, value) -> {
+            visitor.accept(key, value);
+            return true;
+        });
+    }
+
+    /** Visits the keys with this prefix, starting at {@code first}. */
+    public void scan(Encoder prefix, Encoder first, Store.Visitor visitor) {
+        byte[] from = first.toBytes();
+        byte[] to = after(prefix.toBytes());
+        Weave weave = new Weave(from, visitor);
+        store.scan(from, to, weave::visitStored);
+        weave.visitWrittenUpTo(to);
+    }
+
+    /** Begins changes that may be taken back. They end with {@link #keep} or {@link #undo}. Marks nest. */
+    public void mark() {
+        marks.push(undoing.size());
+    }
+
+    /** Whoever mirrors in memory what exchange or admission writes must say how to take that back too. */
+    public void onUndo(Runnable action) {
+        if (!marks.isEmpty()) {
+            undoing.add(action);
+        }
+    }
+
+    /** Does something that cannot be taken back, as soon as the changes so far are kept. */
+    public void onKeep(Runnable action) {
+        if (marks.isEmpty()) {
+            action.run();
+        } else {
+            keeping.add(action);
+            undoing.add(keeping::removeLast);
+        }
+    }
+
+    public void keep() {
+        marks.pop();
+        if (marks.isEmpty()) {
+            undoing.clear();
+            keeping.forEach(Runnable::run);
+            keeping.clear();
+        }
+    }
+
+    public void undo() {
+        for (int mark = marks.pop(); undoing.size() > mark; ) {
+            undoing.removeLast().run();
+        }
+    }
+
+    public void commit() {
+        changedCounters
+                .keySet()
+                .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
+        changedCounters.clear();
+        if (!writes.isEmpty()) {
+            List<Store.Write> all = new ArrayList<>(writes.size());
+            writes.forEach((key, value) -> all.add(new Store.Write(key, unlessDeleted(value))));
+            store.write(all);
+            writes.clear();
+        }
+    }
+
+    public void put(byte[] key, byte[] value) {
+        write(key, value);
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        byte[] written = writes.get(key);
+        return written == null ? store.get(key) : unlessDeleted(written);
+    }
+
+    private void write(byte[] key, byte[] value) {
+        byte[] before = writes.put(key, value);
+        bytesPut += key.length + value.length;
+        if (!marks.isEmpty()) {
+            undoing.add(() -> writes.compute(key, (_, _) -> before));
+        }
+    }
+
+    private static byte @Nullable [] unlessDeleted(byte[] value) {
+        return isDeleted(value) ? null : value;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isDeleted(byte[] value) {
+        return value == DELETED;
+    }
+
+    /** The first key beyond all that have this prefix. The code of a key space is never 0xff, so there is one. */
+    private static byte[] after(byte[] prefix) {
+        int last = prefix.length - 1;
+        while (prefix[last] == (byte) 0xff) {
+            last--;
+        }
+        byte[] after = Arrays.copyOf(prefix, last + 1);
+        after[last]++;
+        return after;
+    }
+
+    /** Weaves this turn's writes into a scan of the store. */
+    private final class Weave {
+        private final Store.Visitor visitor;
+        private Map.@Nullable Entry<byte[], byte[]> next;
+        private boolean going = true;
+
+        Weave(byte[] from, Store.Visitor visitor) {
+            this.visitor = visitor;
+            next = writes.ceilingEntry(from);
+        }
+
+        boolean visitStored(byte[] key, byte[] value) {
+            visitWrittenUpTo(key);
+            if (going && (next == null || !Arrays.equals(next.getKey(), key))) {
+                going = visitor.visit(key, value);
+            }
+            return going;
+        }
+
+        void visitWrittenUpTo(byte[] end) {
+            while (going && next != null && Arrays.compareUnsigned(next.getKey(), end) < 0) {
+                going = isDeleted(next.getValue()) || visitor.visit(next.getKey(), next.getValue());
+                next = writes.higherEntry(next.getKey());
+            }
+        }
+    }
+}

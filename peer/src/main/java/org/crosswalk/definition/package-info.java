@@ -1,5 +1,0 @@
-/** Reads a network folder and checks it: the way from the text that people write to a {@code Network}. */
-@NullMarked
-package org.crosswalk.definition;
-
-import org.jspecify.annotations.NullMarked;

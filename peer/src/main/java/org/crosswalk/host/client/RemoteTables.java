@@ -1,0 +1,155 @@
+package org.crosswalk.host.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.ValueJson;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+
+/**
+ * A peer's tables, read and edited through its API in values instead of JSON.
+ *
+ * @param patience for how long a transaction is sent again while the peer is busy or its answer is lost
+ */
+public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
+    public static final int MAX_EDITS = 100_000;
+
+    /** How many ids one call reserves, which keeps the peer's turn short. */
+    public static final int MAX_IDS = 10_000;
+
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    public RemoteTables(Peer peer, PeerClient client) {
+        this(peer, client, Duration.ofSeconds(30));
+    }
+
+    public Table table(String name) {
+        Table table = peer.tables().get(name.toLowerCase(Locale.ROOT));
+        if (table == null) {
+            throw new IllegalArgumentException(peer.name() + " has no table " + name + "; it has "
+                    + String.join(", ", peer.tables().keySet()));
+        }
+        return table;
+    }
+
+    public Answer query(String sql) throws IOException {
+        return query(sql, List.of());
+    }
+
+    public Answer query(String sql, List<Step.Change> pending) throws IOException {
+        return query(List.of(sql), pending).getFirst();
+    }
+
+    /** Answers on one snapshot, as if the pending changes were made. */
+    public List<Answer> query(List<String> queries, List<Step.Change> pending) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            Json.writeStrings(out, "sql", queries);
+            out.writeObjectFieldStart("pending");
+            for (var table : pending.stream()
+                    .collect(groupingBy(change -> change.table().name()))
+                    .entrySet()) {
+                out.writeArrayFieldStart(table.getKey());
+                for (Step.Change change : table.getValue()) {
+                    write(out, change);
+                }
+                out.writeEndArray();
+            }
+            out.writeEndObject();
+            out.writeEndObject();
+        });
+        return client.send("POST", "/v1/query", request)
+                .path("results")
+                .valueStream()
+                .map(Answer::of)
+                .toList();
+    }
+
+    /** What {@code /v1/why} says of a row. */
+    public JsonNode why(Table table, List<Value> key) throws IOException {
+        byte[] json = Json.bytes(out -> ValueJson.writeKey(out, table, key));
+        return client.why(table.name(), new String(json, UTF_8));
+    }
+
+    /** Up to {@link #MAX_IDS} new ids for a generated column. */
+    public List<Value> reserveIds(Table table, int column, int count) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            out.writeStringField("table", table.name());
+            out.writeStringField("column", table.columns().get(column).name());
+            out.writeNumberField("count", count);
+            out.writeEndObject();
+        });
+        return client.send("POST", "/v1/ids", request)
+                .path("ids")
+                .valueStream()
+                .map(Answer::value)
+                .toList();
+    }
+
+    /**
+     * Commits the edits once, and returns the transaction's id. After any exception but {@link
+     * UnknownOutcomeException}, nothing is committed.
+     */
+    public String commit(List<Edit> edits) throws IOException {
+        byte[] request = Json.bytes(out -> write(out, UUID.randomUUID().toString(), edits));
+        long startNs = System.nanoTime();
+        boolean mayHaveArrived = false;
+        while (true) {
+            try {
+                return client.commit(request).path("transaction").asText();
+            } catch (IOException e) {
+                // Only a 409 comes after the peer has looked for an earlier try.
+                boolean refused = e instanceof ApiException answer
+                        && (mayHaveArrived ? answer.status() == 409 : answer.status() < 500);
+                boolean unreached = e.getCause() instanceof ConnectException;
+                if (refused || (unreached && !mayHaveArrived)) {
+                    throw e;
+                }
+                mayHaveArrived |= !(e instanceof ApiException answer
+                        && List.of("overloaded", "recovering").contains(answer.code()));
+                if (System.nanoTime() - startNs > patience.toNanos()
+                        || Thread.currentThread().isInterrupted()) {
+                    throw mayHaveArrived ? new UnknownOutcomeException(e) : e;
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private static void write(JsonGenerator out, Step.Change change) throws IOException {
+        out.writeStartObject();
+        out.writeFieldName("key");
+        ValueJson.writeKey(out, change.table(), change.key());
+        if (change.row() != null) {
+            out.writeFieldName("row");
+            ValueJson.writeRow(out, change.table(), change.row());
+        }
+        out.writeEndObject();
+    }
+
+    private static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("id", id);
+        out.writeArrayFieldStart("edits");
+        for (Edit edit : edits) {
+            EditJson.write(out, edit);
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+}

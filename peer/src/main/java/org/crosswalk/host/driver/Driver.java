@@ -1,0 +1,254 @@
+package org.crosswalk.host.driver;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.host.link.Links;
+import org.crosswalk.host.link.Loop;
+import org.crosswalk.host.link.Receiver;
+import org.crosswalk.host.rocks.StoreException;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one engine on the event loop of its sockets: it hands it all the inputs that have come, takes a turn, syncs, and
+ * sends. Then it rests for what is left of the {@link Tick}. Any thread may call it; its state belongs to the loop.
+ */
+final class Driver implements Receiver {
+    /** What a turn has made durable, and may now be let out. */
+    private record Turn(Ready ready, Status status, List<Runnable> answers) {}
+
+    private final Engine engine;
+    private final Store store;
+    private final Links links;
+    private final Loop loop;
+    private final StepPublisher steps;
+    private final Meters meters;
+    private final Requests requests = new Requests();
+    private final Watchdog watchdog = new Watchdog();
+    private final Tick tick = new Tick(Tick.SCHEDULER);
+
+    /** Held for a whole turn, so that {@link #stop} can wait for its end. */
+    private final Object turning = new Object();
+
+    private List<Runnable> inputs = new ArrayList<>();
+
+    /** Reads that wait for this turn. Each looks at the engine, and returns the giving of its answer. */
+    private final List<Function<Engine, Runnable>> reads = new ArrayList<>();
+
+    private Consumer<Throwable> onFailure = _ -> {};
+    private @Nullable Future<?> nextTurn;
+
+    /** When the next turn is planned. Before the start and during a turn, none can be. */
+    private long nextTurnAtMs = Long.MIN_VALUE;
+
+    /** How long the inputs that have come may wait. */
+    private long inputsDueAtMs = Long.MAX_VALUE;
+
+    private boolean hasFrames;
+    private volatile boolean isInATurn;
+    private volatile boolean isStopped;
+    private volatile Status status;
+
+    Driver(Engine engine, Store store, Links links, StepPublisher steps, Meters meters) {
+        this.engine = engine;
+        this.store = store;
+        this.links = links;
+        this.loop = links.loop();
+        this.steps = steps;
+        this.meters = meters;
+        this.status = engine.status();
+    }
+
+    /** After a failure the driver takes no more turns, and has to be stopped. */
+    void start(Consumer<Throwable> onFailure) {
+        loop.execute(() -> {
+            this.onFailure = onFailure;
+            planTurn(0);
+        });
+    }
+
+    /** Fails the requests that are open and all later ones. Once it returns, the store is not touched again. */
+    void stop(UnavailableException why) {
+        requests.failAll(why);
+        synchronized (turning) {
+            isStopped = true;
+            engine.close();
+        }
+    }
+
+    /** As of the last turn whose effects were released. */
+    Status lastStatus() {
+        return status;
+    }
+
+    /** To be called once a second, with the count of the store's writes. */
+    void watch(long writes) {
+        watchdog.look(isInATurn, meters.turns.count.sum() + writes);
+    }
+
+    boolean isStuck() {
+        return isInATurn && watchdog.isStuck();
+    }
+
+    CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
+        return requests.openCommit(edits.size(), request -> add(() -> engine.submit(request, id, edits), 0));
+    }
+
+    /** Tells the engine something before its next turn. */
+    void tell(Consumer<Engine> input, long patienceMs) {
+        add(() -> input.accept(engine), patienceMs);
+    }
+
+    /** Asks the engine something after its next turn, and answers once all that the engine knew then is on disk. */
+    <T> CompletableFuture<T> read(Function<Engine, T> question) {
+        return requests.openRead(answer -> add(() -> reads.add(_ -> ask(question, answer)), 0));
+    }
+
+    private <T> Runnable ask(Function<Engine, T> question, CompletableFuture<T> answer) {
+        try {
+            T result = question.apply(engine);
+            return () -> answer.complete(result);
+        } catch (StoreException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // A read changes nothing, so a bad one need not cost the peer its links.
+            return () -> answer.completeExceptionally(e);
+        }
+    }
+
+    @Override
+    public void connected(String neighbour, long connection) {
+        add(() -> engine.connected(neighbour, connection), 0);
+    }
+
+    @Override
+    public void received(String neighbour, long connection, byte[] frame) {
+        meters.framesIn.increment();
+        meters.bytesIn.add(frame.length);
+        hasFrames = true;
+        add(
+                () -> {
+                    if (!engine.receive(neighbour, connection, frame)) {
+                        links.hangUp(neighbour, connection, "it sent a malformed frame");
+                    }
+                },
+                0);
+    }
+
+    @Override
+    public void heardBusy(String neighbour, long connection) {
+        // It only has to be known before a time-out is judged, and that takes a turn anyway.
+        add(() -> engine.heardBusy(neighbour, connection), 60_000);
+    }
+
+    @Override
+    public void disconnected(String neighbour, long connection) {
+        add(() -> engine.disconnected(neighbour, connection), 0);
+    }
+
+    private void add(Runnable input, long patienceMs) {
+        if (isStopped) {
+            return;
+        }
+        if (!loop.inEventLoop()) {
+            loop.execute(() -> add(input, patienceMs));
+        } else {
+            inputs.add(input);
+            inputsDueAtMs = Math.min(inputsDueAtMs, Clock.nowMs() + patienceMs);
+            if (inputsDueAtMs < nextTurnAtMs) {
+                planTurn(inputsDueAtMs);
+            }
+        }
+    }
+
+    /** Even a turn that is due at once comes after the sockets have been read. */
+    private void planTurn(long atMs) {
+        if (nextTurn != null) {
+            nextTurn.cancel(false);
+        }
+        nextTurnAtMs = atMs;
+        nextTurn = loop.schedule(this::takeTurnUnlessStopped, atMs - Clock.nowMs(), MILLISECONDS);
+    }
+
+    private void takeTurnUnlessStopped() {
+        nextTurn = null;
+        nextTurnAtMs = Long.MIN_VALUE;
+        try {
+            synchronized (turning) {
+                if (!isStopped) {
+                    takeTurn();
+                }
+            }
+        } catch (RuntimeException | Error problem) {
+            isStopped = true;
+            onFailure.accept(problem);
+        }
+    }
+
+    private void takeTurn() {
+        long startNs = System.nanoTime();
+        List<Runnable> taken = inputs;
+        // A client that waits for each answer gains nothing by a tick, so only frames start one.
+        long tickNs = hasFrames ? tick.lengthNs(startNs) : 0;
+        inputs = new ArrayList<>();
+        inputsDueAtMs = Long.MAX_VALUE;
+        hasFrames = false;
+
+        isInATurn = true;
+        Turn turn = loop.aside(() -> work(taken));
+        isInATurn = false;
+
+        status = turn.status();
+        if (engine.stepSeries() != steps.series()) {
+            throw new StartedOverException();
+        }
+        carryOut(turn.ready());
+        turn.answers().forEach(Runnable::run);
+        if (tickNs > 0 && turn.ready().wakeAtMs() > Clock.nowMs()) {
+            loop.restUntil(startNs + tickNs);
+        }
+        planTurn(Math.min(inputsDueAtMs, turn.ready().wakeAtMs()));
+    }
+
+    private Turn work(List<Runnable> taken) {
+        long startNs = System.nanoTime();
+        taken.forEach(Runnable::run);
+        Ready ready = engine.turn(Clock.nowMs(), System.currentTimeMillis());
+        Status after = engine.status();
+        List<Runnable> answers = new ArrayList<>();
+        reads.forEach(read -> answers.add(read.apply(engine)));
+        reads.clear();
+        engine.took(NANOSECONDS.toMillis(System.nanoTime() - startNs));
+        meters.turns.addSince(startNs);
+        if (ready.mustSync() || !answers.isEmpty()) {
+            long syncStartNs = System.nanoTime();
+            store.sync();
+            meters.syncs.addSince(syncStartNs);
+        }
+        return new Turn(ready, after, answers);
+    }
+
+    private void carryOut(Ready ready) {
+        if (!ready.steps().isEmpty()) {
+            steps.publish(ready.steps());
+        }
+        ready.answers().forEach(requests::answer);
+        if (!ready.frames().isEmpty()) {
+            links.send(ready.frames());
+            meters.framesOut.add(ready.frames().size());
+            ready.frames().forEach(frame -> meters.bytesOut.add(frame.bytes().length));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.crosswalk.host.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.MalformedException;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.value.ValueException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a commit, read in one pass and with no tree in between.
+ *
+ * @param refusal its answer, unless it repeats a request that was committed under an earlier definition
+ */
+record CommitBody(
+        @Nullable String id, List<Edit> edits, @Nullable ApiError refusal) {
+    static final int MAX_EDITS = RemoteTables.MAX_EDITS;
+    static final int MAX_ID_CHARS = 1000;
+
+    static CommitBody read(byte[] body, Peer peer) throws IOException {
+        String id = null;
+        List<Edit> edits = List.of();
+        AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
+        try (JsonParser in = Json.FACTORY.createParser(body)) {
+            if (in.nextToken() != JsonToken.START_OBJECT) {
+                throw new MalformedException("the body must be a JSON object with 'edits'");
+            }
+            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+                in.nextToken();
+                switch (field) {
+                    case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
+                    case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
+                    default ->
+                        throw new MalformedException("unknown field '" + field + "'; the fields are 'id' and 'edits'");
+                }
+            }
+            if (in.nextToken() != null) {
+                throw new MalformedException("there is more after the transaction's closing brace");
+            }
+        }
+        if (edits.stream().allMatch(Edit.Expect.class::isInstance)) {
+            throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
+        }
+        return new CommitBody(id, edits, refusal.get());
+    }
+
+    private static String id(JsonParser in) throws IOException {
+        String id = EditReader.text(in, "id");
+        if (id.isEmpty() || id.codePointCount(0, id.length()) > MAX_ID_CHARS) {
+            throw new MalformedException("'id' must have 1 to " + MAX_ID_CHARS + " characters");
+        }
+        // It is stored as UTF-8, in which all such halves would be the same.
+        if (!UTF_8.newEncoder().canEncode(id)) {
+            throw new MalformedException("'id' has half of a surrogate pair");
+        }
+        return id;
+    }
+
+    private static List<Edit> edits(JsonParser in, Peer peer, Consumer<ApiError> unlessRepeated) throws IOException {
+        if (!in.hasToken(JsonToken.START_ARRAY)) {
+            throw new MalformedException("'edits' must be an array");
+        }
+        List<Edit> edits = new ArrayList<>();
+        int expects = 0;
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+            try {
+                edits.add(EditReader.read(in, peer, unlessRepeated));
+            } catch (MalformedException e) {
+                throw new MalformedException("edits[" + edits.size() + "]: " + e.getMessage());
+            } catch (ValueException e) {
+                throw new ValueException("edits[" + edits.size() + "]: " + e.getMessage());
+            }
+            expects += edits.getLast() instanceof Edit.Expect ? 1 : 0;
+            if (Math.max(expects, edits.size() - expects) > MAX_EDITS) {
+                throw ApiError.tooLarge("a transaction may have up to " + MAX_EDITS + " edits, and as many expects");
+            }
+        }
+        return edits;
+    }
+}

@@ -1,0 +1,102 @@
+package org.crosswalk.host.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.crosswalk.host.driver.Keeper;
+import org.crosswalk.host.json.ValueJson;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+
+/** {@code POST /v1/transactions}. */
+final class CommitEndpoint implements ApiRoute.Endpoint {
+    /** Reading this much takes about a millisecond, which the event loop can spare. */
+    private static final int SMALL_BYTES = 64 << 10;
+
+    private final Peer peer;
+    private final Keeper keeper;
+    private final Workers readers = new Workers("json", 1);
+
+    CommitEndpoint(Peer peer, Keeper keeper) {
+        this.peer = peer;
+        this.keeper = keeper;
+    }
+
+    @Override
+    public CompletableFuture<Reply> answer(Request request) throws IOException {
+        return request.body().length <= SMALL_BYTES
+                ? commit(CommitBody.read(request.body(), peer))
+                : readers.run(() -> CommitBody.read(request.body(), peer)).thenCompose(this::commit);
+    }
+
+    private CompletableFuture<Reply> commit(CommitBody transaction) {
+        long startNs = System.nanoTime();
+        int edits = transaction.edits().size();
+        return outcome(transaction).thenApply(outcome -> switch (outcome) {
+            case Outcome.Refused refused
+            when refused.code().equals(Outcome.Refused.TOO_LARGE) ->
+                ApiError.tooLarge(refused.message()).reply();
+            case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply();
+            case Outcome.Unavailable later -> new ApiError(503, later.code(), later.message()).reply();
+            case Outcome.Committed committed -> {
+                keeper.meters().commits.addSince(startNs);
+                keeper.meters().committedEdits.add(edits);
+                yield Reply.json(200, out -> {
+                    out.writeStartObject();
+                    out.writeStringField("transaction", committed.transaction());
+                    out.writeStringField("stamp", committed.stamp());
+                    if (!committed.generated().isEmpty()) {
+                        writeGenerated(out, committed.generated(), transaction.edits());
+                    }
+                    out.writeEndObject();
+                });
+            }
+        });
+    }
+
+    private CompletableFuture<Outcome> outcome(CommitBody transaction) {
+        ApiError refusal = transaction.refusal();
+        return refusal == null
+                ? keeper.submit(transaction.id(), withArrival(transaction.edits()))
+                : Readiness.instance(keeper)
+                        .read(engine -> engine.answerTo(transaction.id(), transaction.edits()))
+                        .thenApply(earlier -> earlier.orElseThrow(() -> refusal));
+    }
+
+    /** The engine reads no clock, so a request that may need the time brings it along. */
+    private static List<Edit> withArrival(List<Edit> edits) {
+        boolean needsTime = edits.stream()
+                .anyMatch(edit -> edit instanceof Edit.OfRow ofRow
+                        && ofRow.table().generators().values().stream().anyMatch(Table.Generator::isClock));
+        return needsTime
+                ? Stream.concat(edits.stream(), Stream.of(new Edit.Arrival(LocalDateTime.now(ZoneOffset.UTC))))
+                        .toList()
+                : edits;
+    }
+
+    private static void writeGenerated(JsonGenerator out, List<Outcome.Generated> generated, List<Edit> edits)
+            throws IOException {
+        Map<Integer, Map<Integer, Value>> byEdit = new TreeMap<>();
+        generated.forEach(
+                id -> byEdit.computeIfAbsent(id.edit(), _ -> new TreeMap<>()).put(id.column(), id.value()));
+        out.writeArrayFieldStart("generated");
+        for (Map.Entry<Integer, Map<Integer, Value>> ids : byEdit.entrySet()) {
+            Table table = ((Edit.OfRow) edits.get(ids.getKey())).table();
+            out.writeStartObject();
+            out.writeNumberField("edit", ids.getKey());
+            out.writeStringField("table", table.name());
+            ValueJson.writeCells(out, "row", table, ids.getValue());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+    }
+}

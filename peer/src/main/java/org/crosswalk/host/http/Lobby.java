@@ -1,0 +1,86 @@
+package org.crosswalk.host.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Hands requests to their endpoints, and lets them wait while a change of definition replaces those. */
+final class Lobby {
+    private static final int PATIENCE_SECONDS = 30;
+
+    private final Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
+    private Router router;
+    private boolean isClosed;
+    private int unanswered;
+
+    Lobby(Router router) {
+        this.router = router;
+    }
+
+    synchronized Router router() {
+        return router;
+    }
+
+    /** The route may be an earlier router's, if the request's body took a while. */
+    CompletableFuture<? extends Reply> answer(ApiRoute route, Request request, ScheduledExecutorService loop) {
+        ApiRoute current;
+        synchronized (this) {
+            if (isClosed) {
+                return reopening(loop).thenComposeAsync(_ -> answer(route, request, loop), loop);
+            }
+            current = router.successorOf(route);
+            unanswered++;
+        }
+        CompletableFuture<? extends Reply> reply;
+        try {
+            reply = current.endpoint().answer(request);
+        } catch (IOException | RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        return reply.whenComplete((_, _) -> answered());
+    }
+
+    /** Returns once the requests that were let in are answered, or the time is up. */
+    synchronized void close(Duration limit) throws InterruptedException {
+        isClosed = true;
+        long deadlineNs = System.nanoTime() + limit.toNanos();
+        while (unanswered > 0 && deadlineNs - System.nanoTime() > 0) {
+            NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
+        }
+    }
+
+    synchronized void open(Router next) {
+        router = next;
+        isClosed = false;
+        List.copyOf(waiting).forEach(turn -> turn.complete(null));
+    }
+
+    private CompletableFuture<Void> reopening(ScheduledExecutorService loop) {
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        waiting.add(turn);
+        Future<?> limit = loop.schedule(
+                () -> turn.completeExceptionally(new ApiError(
+                        503, "unavailable", "the peer is checking its rows against a new definition; nothing changed")),
+                PATIENCE_SECONDS,
+                SECONDS);
+        return turn.whenComplete((_, _) -> leave(turn, limit));
+    }
+
+    private synchronized void leave(CompletableFuture<Void> turn, Future<?> limit) {
+        waiting.remove(turn);
+        limit.cancel(false);
+    }
+
+    private synchronized void answered() {
+        unanswered--;
+        notifyAll();
+    }
+}

@@ -1,0 +1,174 @@
+package org.crosswalk.host.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.ValueJson;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Loss;
+import org.crosswalk.model.api.Receipt;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** How what the engine reports looks in JSON. */
+final class ReportsInJson {
+    private ReportsInJson() {}
+
+    static void event(JsonGenerator out, List<String> transactions, List<Step.Change> changes) throws IOException {
+        out.writeStartObject();
+        Json.writeStrings(out, "transactions", transactions);
+        out.writeArrayFieldStart("changes");
+        for (Step.Change change : changes) {
+            change(out, change);
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    static void change(JsonGenerator out, Step.Change change) throws IOException {
+        out.writeStartObject();
+        tableAndKey(out, change.table(), change.key());
+        row(out, change.table(), change.row());
+        out.writeEndObject();
+    }
+
+    static void held(JsonGenerator out, List<Hold> holds, boolean more) throws IOException {
+        out.writeStartObject();
+        out.writeArrayFieldStart("held");
+        for (Hold hold : holds) {
+            hold(out, hold);
+        }
+        out.writeEndArray();
+        if (more) {
+            out.writeStringField("next", holds.getLast().cursor());
+        }
+        out.writeEndObject();
+    }
+
+    static void receipt(JsonGenerator out, String transaction, Receipt receipt) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("transaction", transaction);
+        Loss loss = receipt.loss();
+        if (loss != null && loss.isLossOf(transaction)) {
+            out.writeStringField("state", "lost");
+        } else {
+            state(out, receipt.state());
+        }
+        if (loss != null) {
+            loss(out, loss);
+        }
+        if (receipt.hold() != null) {
+            out.writeFieldName("hold");
+            hold(out, receipt.hold());
+        }
+        if (!receipt.deletesRowsOf().isEmpty()) {
+            Json.writeStrings(out, "deletes_rows_of", receipt.deletesRowsOf());
+        }
+        flag(out, "accepts_delete", receipt.acceptsDelete());
+        flag(out, "removed", receipt.isRemoved());
+        flag(out, "passing", receipt.isPassing());
+        Json.writeStrings(out, "passes_to", List.copyOf(receipt.recipients().keySet()));
+        out.writeObjectFieldStart("passes_with");
+        for (Map.Entry<String, List<String>> recipient : receipt.recipients().entrySet()) {
+            Json.writeStrings(out, recipient.getKey(), recipient.getValue());
+        }
+        out.writeEndObject();
+        out.writeEndObject();
+    }
+
+    private static void flag(JsonGenerator out, String name, boolean isSet) throws IOException {
+        if (isSet) {
+            out.writeBooleanField(name, true);
+        }
+    }
+
+    /** A peer whose engine has {@code failed} reports what it last knew. */
+    static void status(JsonGenerator out, Status status, boolean failed, boolean isBusy, @Nullable String problem)
+            throws IOException {
+        out.writeStartObject();
+        out.writeStringField("peer", status.peer());
+        out.writeStringField("state", failed ? "failed" : status.state());
+        if (problem != null) {
+            out.writeStringField("problem", problem);
+        }
+        Json.writeStrings(out, "waiting_for", status.waitingFor());
+        out.writeStringField("definition", status.definition());
+        Json.writeStrings(out, "behind", status.behind());
+        Json.writeStrings(out, "ahead", status.ahead());
+        out.writeBooleanField("changing", status.changing());
+        out.writeBooleanField("offline", status.offline());
+        out.writeNumberField("held", status.held());
+        out.writeNumberField("placeholders", status.placeholders());
+        listed(out, "collisions", status.collisions());
+        listed(out, "orphans", status.orphans());
+        Json.writeStrings(out, "stopped", status.stopped());
+        out.writeNumberField("on_one_disk", status.onOneDisk());
+        Json.writeStrings(out, "lost_with", status.lostWith());
+        out.writeBooleanField("idle", status.idle() && !failed && !isBusy);
+        out.writeNumberField("activity", status.activity());
+        out.writeArrayFieldStart("links");
+        for (Status.Link link : status.links()) {
+            out.writeStartObject();
+            out.writeStringField("peer", link.peer());
+            out.writeBooleanField("connected", link.connected() && !failed);
+            out.writeNumberField("backlog", link.backlog());
+            out.writeNumberField("incoming", link.incoming());
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+        out.writeEndObject();
+    }
+
+    private static void listed(JsonGenerator out, String name, Status.Rows listed) throws IOException {
+        out.writeObjectFieldStart(name);
+        out.writeNumberField("count", listed.count());
+        Json.writeStrings(out, "rows", listed.rows());
+        out.writeEndObject();
+    }
+
+    private static void loss(JsonGenerator out, Loss loss) throws IOException {
+        out.writeObjectFieldStart("loss");
+        tableAndKey(out, loss.table(), loss.key());
+        out.writeStringField("column", loss.column());
+        out.writeStringField("loser", loss.loser().transaction());
+        out.writeStringField("winner", loss.loser().fate().by());
+        out.writeBooleanField("collision", loss.isCollision());
+        out.writeStringField("message", loss.message());
+        out.writeEndObject();
+    }
+
+    private static void hold(JsonGenerator out, Hold hold) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("transaction", hold.transaction());
+        out.writeStringField("reason", hold.reason());
+        out.writeStringField("message", hold.message());
+        out.writeStringField("lifts_when", hold.liftsWhen());
+        tableAndKey(out, hold.table(), hold.key());
+        out.writeEndObject();
+    }
+
+    static void state(JsonGenerator out, Enum<?> state) throws IOException {
+        out.writeStringField("state", state.name().toLowerCase(Locale.ROOT));
+    }
+
+    static void tableAndKey(JsonGenerator out, Table table, List<Value> key) throws IOException {
+        out.writeStringField("table", table.name());
+        out.writeFieldName("key");
+        ValueJson.writeKey(out, table, key);
+    }
+
+    static void row(JsonGenerator out, Table table, @Nullable List<Value> row) throws IOException {
+        out.writeFieldName("row");
+        if (row == null) {
+            out.writeNull();
+        } else {
+            ValueJson.writeRow(out, table, row);
+        }
+    }
+}

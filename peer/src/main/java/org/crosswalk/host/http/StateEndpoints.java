@@ -1,0 +1,162 @@
+package org.crosswalk.host.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.host.driver.Instance;
+import org.crosswalk.host.driver.Keeper;
+import org.crosswalk.host.driver.UnavailableException;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
+import org.jspecify.annotations.Nullable;
+
+/** The small endpoints that ask the engine about its state, or set it. */
+record StateEndpoints(Peer peer, Keeper keeper) {
+    private static final int LONG_TURN_SECONDS = 2;
+    private static final int DEFAULT_PAGE = 1000;
+    private static final int MAX_PAGE = 10_000;
+
+    /** The same endpoint, except that it answers 503 while the peer recovers its data. */
+    ApiRoute.Endpoint whenReady(ApiRoute.Endpoint endpoint) {
+        return request -> {
+            requireReady();
+            return endpoint.answer(request);
+        };
+    }
+
+    private void requireReady() {
+        var _ = Readiness.instance(keeper);
+    }
+
+    /** During a long turn it answers as of the last one. */
+    CompletableFuture<Reply> status() {
+        Instance instance = keeper.instance();
+        return instance.read(Engine::status)
+                .orTimeout(LONG_TURN_SECONDS, SECONDS)
+                .handle((status, failure) -> {
+                    boolean isBusy = failure instanceof TimeoutException;
+                    UnavailableException problem = keeper.problem();
+                    return Reply.json(
+                            200,
+                            out -> ReportsInJson.status(
+                                    out,
+                                    failure == null ? status : instance.lastStatus(),
+                                    failure != null && !isBusy,
+                                    isBusy,
+                                    problem == null ? null : problem.getMessage()));
+                });
+    }
+
+    /** For {@code apply}, which stamps an edition after it. */
+    CompletableFuture<Reply> clock() {
+        return keeper.instance()
+                .read(Engine::clock)
+                .thenApply(clock -> Reply.json(200, out -> {
+                    out.writeStartObject();
+                    out.writeStringField("clock", clock.toString());
+                    out.writeEndObject();
+                }));
+    }
+
+    /** It takes no turn of the engine, so it answers at once however busy the peer is. */
+    CompletableFuture<Reply> health() {
+        UnavailableException problem = keeper.problem();
+        if (problem != null) {
+            throw new ApiError(503, problem.code(), String.valueOf(problem.getMessage()));
+        }
+        if (Readiness.instance(keeper).tables().isOverdue()) {
+            throw new ApiError(
+                    503, "catching_up", "the copy of the tables is being made again; queries fail until then");
+        }
+        return CompletableFuture.completedFuture(flag("healthy", true));
+    }
+
+    CompletableFuture<Reply> held(Request request) {
+        request.allowParameters("limit", "after");
+        String after = request.parameter("after");
+        String asked = request.parameter("limit");
+        if (asked != null && !asked.matches("0*[1-9][0-9]{0,17}")) {
+            throw ApiError.malformed("'limit' must be a positive whole number");
+        }
+        int limit = asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
+        return Readiness.instance(keeper)
+                .read(engine -> page(engine, after, limit + 1))
+                .thenApply(holds -> Reply.json(
+                        200,
+                        out -> ReportsInJson.held(
+                                out, holds.subList(0, Math.min(limit, holds.size())), holds.size() > limit)));
+    }
+
+    private static List<Hold> page(Engine engine, @Nullable String after, int limit) {
+        try {
+            return engine.held(after, limit);
+        } catch (IllegalArgumentException _) {
+            throw ApiError.malformed("'after' must be the 'next' of an earlier page");
+        }
+    }
+
+    CompletableFuture<Reply> why(Request request) throws IOException {
+        request.allowParameters("table", "key");
+        Table table = JsonRowReader.table(peer, request.requiredParameter("table"));
+        List<Value> key = key(table, request.requiredParameter("key"));
+        return Readiness.instance(keeper)
+                .read(engine -> engine.why(table, key))
+                .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
+    }
+
+    CompletableFuture<Reply> conflicts(Request request) throws IOException {
+        request.allowParameters("table", "after");
+        Table table = JsonRowReader.table(peer, request.requiredParameter("table"));
+        String after = request.parameter("after");
+        List<Value> key = after == null ? null : key(table, after);
+        return Readiness.instance(keeper)
+                .read(engine -> engine.conflicts(table, key))
+                .thenApply(found -> Reply.json(200, out -> Explanations.conflicts(out, table, found)));
+    }
+
+    /** A held row may have a key that does not fit its columns. */
+    private static List<Value> key(Table table, String json) throws IOException {
+        try (JsonParser in = Json.FACTORY.createParser(json)) {
+            in.nextToken();
+            List<Value> key = JsonRowReader.key(table, JsonRowReader.cells(in, table, Type::fitOrKeep));
+            if (in.nextToken() != null) {
+                throw ApiError.malformed("there is more after the key's closing brace");
+            }
+            return key;
+        } catch (ValueException e) {
+            throw ApiError.malformed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    CompletableFuture<Reply> offline(Request request) throws IOException {
+        boolean offline = request.onlyField("offline", in -> {
+            if (in.currentToken() == null || !in.currentToken().isBoolean()) {
+                throw ApiError.malformed("'offline' must be true or false");
+            }
+            return in.getBooleanValue();
+        });
+        // A peer that is offline cannot finish recovering, so it may always come online.
+        if (offline) {
+            requireReady();
+        }
+        return keeper.instance().setOffline(offline).thenApply(_ -> flag("offline", offline));
+    }
+
+    private static Reply flag(String name, boolean value) {
+        return Reply.json(200, out -> {
+            out.writeStartObject();
+            out.writeBooleanField(name, value);
+            out.writeEndObject();
+        });
+    }
+}

@@ -1,0 +1,5 @@
+/** How values look in JSON. */
+@NullMarked
+package org.crosswalk.host.json;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,170 @@
+package org.crosswalk.host.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop of a peer's sockets, on whose thread the engine runs too. It adds two things to Netty's: it can rest
+ * without being woken, and a second thread stands in for it while it is long at other work.
+ */
+public final class Loop extends SingleThreadIoEventLoop {
+    private static final long LONG_WORK_NS = MILLISECONDS.toNanos(100);
+    private static final long LOOK_EVERY_NS = MILLISECONDS.toNanos(250);
+    private static final long HANGS_AFTER_NS = MILLISECONDS.toNanos(2_000);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** A client's connection is accepted by one poll and read by the next, and a large body takes several. */
+    private static final int MAX_POLLS_AFTER_REST = 8;
+
+    private final Thread standIn = new DefaultThreadFactory("stand-in", true).newThread(this::watch);
+
+    /** Whoever took this last runs the loop. Its own thread gives it up only for the time of an {@link #aside}. */
+    private final Semaphore vacancy = new Semaphore(0);
+
+    private volatile boolean isAway;
+    private volatile long awaySinceNs;
+    private volatile boolean isStoodIn;
+
+    private volatile @Nullable Thread worker;
+    private long workerCpuNs;
+    private long workerRanAtNs;
+
+    private volatile @Nullable Thread resting;
+    private boolean mustRest;
+    private long restUntilNs;
+    private boolean isPolling;
+
+    Loop() {
+        super(null, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
+    }
+
+    /**
+     * Once the tasks in hand are done, leaves the sockets and the scheduled tasks alone until this {@link System#nanoTime}.
+     * Only a task from another thread wakes it meanwhile, such as the answer to a query or a piece of a backup.
+     */
+    public void restUntil(long timeNs) {
+        mustRest = true;
+        restUntilNs = timeNs;
+    }
+
+    /**
+     * Lets a task do work that touches nothing of the loop's. If that takes long, other tasks run meanwhile, so links
+     * stay alive and clients are served.
+     */
+    public <T> T aside(Supplier<T> work) {
+        if (isStoodIn) {
+            return work.get();
+        }
+        awaySinceNs = System.nanoTime();
+        isAway = true;
+        vacancy.release();
+        try {
+            return work.get();
+        } finally {
+            isAway = false;
+            if (!vacancy.tryAcquire()) {
+                ioHandler().wakeup();
+                vacancy.acquireUninterruptibly();
+            }
+        }
+    }
+
+    /** Whether the loop's own thread is away at work, and gets on with it. One that hangs, as on a dead disk, does not. Ask on the loop. */
+    boolean isAtLongWork() {
+        Thread away = worker;
+        if (!isStoodIn || away == null) {
+            return false;
+        }
+        long nowNs = System.nanoTime();
+        long cpuNs = THREADS.getThreadCpuTime(away.threadId());
+        if (cpuNs != workerCpuNs) {
+            workerCpuNs = cpuNs;
+            workerRanAtNs = nowNs;
+        }
+        return nowNs - workerRanAtNs < HANGS_AFTER_NS;
+    }
+
+    @Override
+    public boolean inEventLoop(Thread thread) {
+        return isStoodIn ? standIn.equals(thread) : super.inEventLoop(thread);
+    }
+
+    @Override
+    protected void run() {
+        worker = Thread.currentThread();
+        standIn.start();
+        super.run();
+    }
+
+    @Override
+    protected int runIo() {
+        if (!mustRest) {
+            return super.runIo();
+        }
+        mustRest = false;
+        rest();
+        int handled = 0;
+        isPolling = true;
+        for (int polls = 0, more = 1; more > 0 && polls < MAX_POLLS_AFTER_REST; polls++) {
+            more = super.runIo();
+            handled += more;
+        }
+        isPolling = false;
+        return handled;
+    }
+
+    /** Netty blocks on the sockets only while it has no tasks. */
+    @Override
+    protected boolean hasTasks() {
+        return isPolling || super.hasTasks();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        super.execute(task);
+        Thread sleeper = resting;
+        if (sleeper != null) {
+            LockSupport.unpark(sleeper);
+        }
+    }
+
+    private void rest() {
+        resting = Thread.currentThread();
+        for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
+            Runnable task = pollTask();
+            if (task == null) {
+                LockSupport.parkNanos(leftNs);
+            } else {
+                safeExecute(task);
+            }
+        }
+        resting = null;
+    }
+
+    private void watch() {
+        while (!isShutdown()) {
+            LockSupport.parkNanos(LOOK_EVERY_NS);
+            if (isAway && System.nanoTime() - awaySinceNs > LONG_WORK_NS && vacancy.tryAcquire()) {
+                isStoodIn = true;
+                try {
+                    while (isAway) {
+                        runIo();
+                        runAllTasks(LONG_WORK_NS);
+                    }
+                } finally {
+                    isStoodIn = false;
+                    vacancy.release();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,347 @@
+package org.crosswalk.host.process;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.crosswalk.core.program.InventedIds;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.definition.DefinitionChange;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.definition.Sources;
+import org.crosswalk.model.network.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of the definition that a network folder last put into force. Peers run the copy and not the folder, so
+ * neither a running one nor one that starts again ever sees an edit that is half made, or only previewed.
+ */
+public record Applied(Path folder) {
+    /**
+     * What a peer has last said of the definition that it runs.
+     *
+     * @param problem why the peer has not taken up this {@link #version}; empty if it has
+     * @param folder the one that it runs from, since several may share their secrets
+     */
+    public record Receipt(String process, String version, String problem, String folder) {
+        public boolean isOfLiveProcess() {
+            Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
+            return pid != null
+                    && ProcessHandle.of(pid)
+                            .filter(live -> nameOf(live).equals(process)
+                                    || nameOf(live, argumentsOf(live)).equals(process))
+                            .isPresent();
+        }
+    }
+
+    private static final Pattern SCHEMA = Pattern.compile("peers/([^/]+)/schema\\.sql");
+
+    /** That of the files in force. Empty if no definition has been applied. */
+    public String digest() throws IOException {
+        return version().replaceFirst(" .*", "");
+    }
+
+    /** The digest and, after an edition, its clock. Files that were changed and changed back differ in that. */
+    public String version() throws IOException {
+        return new AppliedFile(file()).version();
+    }
+
+    public Sources sources() throws IOException {
+        return record().editions().last();
+    }
+
+    /** What is in force, with its editions. */
+    public Network network() throws IOException {
+        return record().editions().network();
+    }
+
+    EarlierDefinitions past() throws IOException {
+        return record().past();
+    }
+
+    AppliedFile.Contents record() throws IOException {
+        return new AppliedFile(file()).read();
+    }
+
+    /** The definition that was last applied, or the folder's own if none has been. */
+    public Network inForce(Supplier<Network> inFolder) throws IOException {
+        return digest().isEmpty() ? inFolder.get() : network();
+    }
+
+    /** Whoever changes what is in force does so under this lock, from the first look at it. */
+    public <T> T exclusively(PrivateFiles.Change<T> change) throws IOException {
+        return PrivateFiles.underLock(folder, change);
+    }
+
+    /**
+     * Puts files into force in place of those with this digest. If they are the same, peers that have failed to take them up try again.
+     *
+     * @param keepsRows whether what has come from the peers and by the mappings that go is to stay
+     */
+    public void replace(String digest, Sources sources, boolean keepsRows) throws IOException {
+        exclusively(() -> {
+            if (!digest().equals(digest)) {
+                throw new IOException(
+                        "nothing was changed, since another command has just changed the definition; try again");
+            }
+            put(sources, hasAnyRun() || lacksSecrets(), keepsRows);
+            return true;
+        });
+    }
+
+    /** When it was last put into force. */
+    FileTime time() throws IOException {
+        return Files.getLastModifiedTime(file());
+    }
+
+    /** Whether a running peer has yet to say what has come of the last {@link #update} or {@link #replace}. */
+    public boolean isAwaited(String peer) throws IOException {
+        Receipt receipt = receipt(peer);
+        return receipt != null
+                && receipt.isOfLiveProcess()
+                && (!receipt.version().equals(version())
+                        || (!receipt.problem().isEmpty()
+                                && Files.getLastModifiedTime(receiptFile(peer)).compareTo(time()) < 0));
+    }
+
+    /** Puts the folder's files into force, unless they are already. They are synced first, lest a power cut leave them as an edit. */
+    public void update(Sources sources) throws IOException {
+        update(sources, hasAnyRun() || lacksSecrets());
+    }
+
+    /** The same for a network that is about to run for the first time, or afresh, and so has no past. */
+    void begin(Sources sources) throws IOException {
+        update(sources, false);
+    }
+
+    private void update(Sources sources, boolean keepsPast) throws IOException {
+        if (!digest().equals(sources.digest())) {
+            put(sources, keepsPast, false);
+        }
+    }
+
+    private void put(Sources sources, boolean keepsPast, boolean keepsRows) throws IOException {
+        if (digest().isEmpty()) {
+            requireNoneRunsAnother(sources);
+        }
+        PrivateFiles.syncAll(folder, sources.files().keySet());
+        AppliedFile.Contents now = record();
+        boolean isSame = now.editions().last().equals(sources);
+        // A bundle's network has run, even if its own peer has not.
+        if (digest().isEmpty() || !(keepsPast || isSame || isBundle())) {
+            write(AppliedFile.Contents.first(sources));
+        } else {
+            write(new AppliedFile.Contents(
+                    follow(now.editions(), sources, keepsRows),
+                    isSame ? now.past() : now.past().after(now.editions().last(), sources)));
+        }
+    }
+
+    /** The editions that lead to these files: those that have come with them from another folder, and a new one if need be. */
+    private Editions follow(Editions own, Sources sources, boolean keepsRows) throws IOException {
+        Editions brought = new AppliedFile(travellingCopy()).read().editions();
+        Editions known = brought.continues(own) ? brought : own;
+        Network before = known.last().read();
+        if (sources.read().meansTheSameAs(before)) {
+            return known.reworded(sources);
+        } else if (isBundle()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since %s is a bundle, and these edits have not been applied in the folder that made it."
+                                    + " Apply them there, and then copy mappings/ and peers/ here, with the hidden file peers/.applied")
+                            .formatted(folder));
+        }
+        return known.then(sources, Clocks.latest(folder, before), keepsRows);
+    }
+
+    private boolean isBundle() throws IOException {
+        return new Issuer(folder, sources().read()).isBundle();
+    }
+
+    /** Puts a lost record back from its copy, since peers cannot read their data without their editions. */
+    public void restoreIfLost() throws IOException {
+        if (!Files.exists(file()) && Files.exists(travellingCopy()) && Files.isWritable(folder)) {
+            exclusively(() -> {
+                AppliedFile.Contents copy = new AppliedFile(travellingCopy()).read();
+                if (!Files.exists(file()) && hasAnyRun(copy.editions().last().read())) {
+                    write(copy);
+                }
+                return true;
+            });
+        }
+    }
+
+    /** With no record of what is in force, a change cannot be checked, so none must reach the peers that run. */
+    private void requireNoneRunsAnother(Sources sources) throws IOException {
+        for (String peer : Credentials.holdersIn(folder)) {
+            Receipt receipt = receipt(peer);
+            if (receipt != null
+                    && receipt.isOfLiveProcess()
+                    && receipt.folder().equals(folder.toRealPath().toString())
+                    && !receipt.version().startsWith(sources.digest())) {
+                throw new IOException(
+                        ("%s has lost its .applied, and %s runs another definition than the folder's, so nothing was changed."
+                                        + " Put that file back, or take back the edits")
+                                .formatted(folder, peer));
+            }
+        }
+    }
+
+    /** Whether a peer has been started from this folder, or given a bundle. */
+    boolean hasAnyRun() throws IOException {
+        return credentials().stream().anyMatch(Credentials::hasRunBefore);
+    }
+
+    /** They may only be away, and then nothing says whether a peer has run. */
+    private boolean lacksSecrets() throws IOException {
+        return !digest().isEmpty() && credentials().stream().noneMatch(Credentials::exist);
+    }
+
+    private List<Credentials> credentials() throws IOException {
+        return sources().files().keySet().stream()
+                .map(SCHEMA::matcher)
+                .filter(Matcher::matches)
+                .map(schema -> Credentials.of(folder, schema.group(1)))
+                .toList();
+    }
+
+    /** The same for the peers of a definition that is not on record here. */
+    public boolean hasAnyRun(Network network) {
+        return network.peers().keySet().stream()
+                .anyMatch(peer -> Credentials.of(folder, peer).hasRunBefore());
+    }
+
+    /** The folder's files. Fails with every problem that they have. Parse the result, since they may be saved again at any moment. */
+    public Sources proposed() throws IOException {
+        Network network = NetworkReader.read(folder);
+        Sources sources = Sources.of(folder);
+        if (digest().isEmpty() ? !hasAnyRun(network) : !digest().equals(sources.digest())) {
+            NetworkReader.readProposal(folder);
+        }
+        return sources;
+    }
+
+    /** Gives a new folder what is in force here, as its own files too. */
+    void copyTo(Path other) throws IOException {
+        Sources sources = digest().isEmpty() ? Sources.of(folder) : sources();
+        writeFiles(other, sources.files());
+        new Applied(other).write(digest().isEmpty() ? AppliedFile.Contents.first(sources) : record());
+    }
+
+    /** Writes files of a definition, each whole or not at all. A link stays, and the file that it leads to is written. */
+    public static void writeFiles(Path folder, Map<String, String> files) throws IOException {
+        for (Map.Entry<String, String> file : files.entrySet()) {
+            Path path = folder.resolve(file.getKey());
+            PrivateFiles.createSharedFolder(Objects.requireNonNull(path.getParent()));
+            AppliedFile.writeShared(
+                    Files.exists(path) ? path.toRealPath() : path, draft -> Files.writeString(draft, file.getValue()));
+        }
+    }
+
+    /** The record comes first. Its copy would otherwise bring into force what a crash has left half done. */
+    private void write(AppliedFile.Contents contents) throws IOException {
+        new AppliedFile(file()).write(contents);
+        if (Files.isWritable(folder.resolve("peers"))) {
+            new AppliedFile(travellingCopy()).write(contents);
+        }
+    }
+
+    /** The refusals of {@code apply}, for the change from what is in force. */
+    public void requireSafe(DefinitionChange change) throws IOException {
+        List<String> dangers = past().dangers(change);
+        if (!dangers.isEmpty()) {
+            throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
+                    + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
+        }
+        if (!change.before().peers().keySet().equals(change.after().peers().keySet())) {
+            Retirements.requireSafe(network(), change.after());
+        }
+    }
+
+    boolean hasRunHere(String peer) {
+        return Files.exists(receiptFile(peer));
+    }
+
+    boolean isRunning(String peer) throws IOException {
+        Receipt receipt = receipt(peer);
+        return receipt != null && receipt.isOfLiveProcess();
+    }
+
+    public static void requireNoneRenamed(DefinitionChange change) {
+        SortedSet<String> renamed = InventedIds.renamed(change.before(), change.after());
+        if (!renamed.isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since the invented ids in %s would get other placeholders, and the ids that were filled"
+                                    + " in there and the edits of those rows would be orphaned. If you rename a mapping,"
+                                    + " change its text in another step."
+                                    + " To go ahead all the same, run 'crosswalk apply --rename-ids'")
+                            .formatted(String.join(", ", renamed)));
+        }
+    }
+
+    /** What a peer that was started from this folder has last reported, or null if none has been. */
+    public @Nullable Receipt receipt(String peer) throws IOException {
+        List<String> lines = Files.exists(receiptFile(peer)) ? Files.readAllLines(receiptFile(peer)) : List.of();
+        return lines.size() < 3
+                ? null
+                : new Receipt(lines.get(0), lines.get(1), lines.get(2), lines.size() > 3 ? lines.get(3) : "");
+    }
+
+    /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
+    void report(String peer, String version, String problem) {
+        try {
+            PrivateFiles.write(
+                    receiptFile(peer),
+                    String.join(
+                            "\n",
+                            nameOf(ProcessHandle.current()),
+                            version,
+                            problem.replaceAll("\\s", " "),
+                            folder.toRealPath().toString(),
+                            ""));
+        } catch (IOException e) {
+            Logger.getLogger("peer").warning("cannot note which definition runs: " + e);
+        }
+    }
+
+    /**
+     * With its arguments, since a process id is given out again, and a process that has ended has none. The time of its start would
+     * not do: that moves whenever the clock is set. Each JVM decodes the arguments by its own locale, so only what is ASCII counts.
+     * Earlier releases counted all.
+     */
+    private static String nameOf(ProcessHandle process) {
+        return nameOf(process, argumentsOf(process).replaceAll("[\\P{ASCII}?]", ""));
+    }
+
+    private static String nameOf(ProcessHandle process, String arguments) {
+        return process.pid() + " " + arguments.hashCode();
+    }
+
+    private static String argumentsOf(ProcessHandle process) {
+        String line = process.info().commandLine().orElse("");
+        return line.substring(line.indexOf(' ') + 1);
+    }
+
+    private Path receiptFile(String peer) {
+        return Credentials.of(folder, peer).folder().resolve(".definition");
+    }
+
+    private Path file() {
+        return folder.resolve(".applied");
+    }
+
+    /** It goes along when the definition is copied into a bundle. */
+    private Path travellingCopy() {
+        return folder.resolve("peers").resolve(".applied");
+    }
+}

@@ -1,0 +1,75 @@
+package org.crosswalk.host.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.credentials.PrivateFiles;
+
+/** A network folder for one peer's machine: the definition that is in force, and that peer's secrets alone. */
+public final class Bundle {
+    private Bundle() {}
+
+    /** Fails unless a bundle can be made there. */
+    public static void requireRoom(Path bundle) throws IOException {
+        if (Files.exists(bundle, LinkOption.NOFOLLOW_LINKS)) {
+            throw new IOException(bundle + " exists already; name a new folder");
+        }
+        PrivateFiles.createSharedFolder(
+                Objects.requireNonNull(bundle.toAbsolutePath().getParent()));
+    }
+
+    /** All of it is synced once this returns. */
+    public static void write(Path network, String peer, Path bundle) throws IOException {
+        requireRoom(bundle);
+        Applied applied = new Applied(network);
+        applied.copyTo(bundle);
+        Credentials credentials = Credentials.of(network, peer);
+        Path secrets = PrivateFiles.createFolder(Credentials.of(bundle, peer).folder());
+        try (Stream<Path> files = Files.list(credentials.folder())) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (!file.getFileName().toString().startsWith(".")) {
+                    PrivateFiles.sync(Files.copy(file, secrets.resolve(file.getFileName())));
+                }
+            }
+        }
+        PrivateFiles.sync(secrets);
+        // The peer will mark only its own copy. A later bundle, for a machine that was lost, has to say that it has
+        // run.
+        credentials.markAsRun();
+        if (!applied.isRunning(peer)) {
+            PrivateFiles.write(
+                    mark(network, peer),
+                    "This peer runs from a bundle, so 'up' starts it here only if --only names it.\n");
+        }
+    }
+
+    /**
+     * Whether the peer has been given a bundle since it last ran from this folder. Earlier releases left no mark of that, but a
+     * peer that has run and has left no trace here has run elsewhere.
+     *
+     * @param data the peer's data folder on this machine
+     */
+    public static boolean isElsewhere(Path network, String peer, Path data) {
+        return Files.exists(mark(network, peer))
+                || (Issuer.hasAuthority(network)
+                        && Credentials.of(network, peer).hasRunBefore()
+                        && !new Applied(network).hasRunHere(peer)
+                        && !Files.exists(data));
+    }
+
+    static void noteRunningHere(Path network, String peer) throws IOException {
+        if (Files.exists(mark(network, peer))
+                && Files.isWritable(Credentials.of(network, peer).folder())) {
+            Files.delete(mark(network, peer));
+        }
+    }
+
+    private static Path mark(Path network, String peer) {
+        return Credentials.of(network, peer).folder().resolve(".elsewhere");
+    }
+}

@@ -1,0 +1,85 @@
+package org.crosswalk.host.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.crosswalk.host.credentials.PrivateFiles;
+
+/**
+ * The JVM's ahead-of-time cache of the classes that a peer loads. Peers that use it start sooner, and share those
+ * classes in memory. It fits one set of jars and options, and is made again when they change.
+ */
+final class ClassCache {
+    /** Making the cache takes some seconds, which fewer peers would not win back. */
+    private static final int WORTH_MAKING_FOR_PEERS = 16;
+
+    private ClassCache() {}
+
+    /** These options, with those that use the cache if there is one or it is worth making. */
+    static List<String> addTo(List<String> options, int peers) throws IOException, InterruptedException {
+        List<Path> jars = Pattern.compile(File.pathSeparator)
+                .splitAsStream(Installation.classPath())
+                .map(Path::of)
+                .toList();
+        if (!jars.stream().allMatch(Files::isRegularFile)) {
+            return options;
+        }
+        Path folder =
+                Installation.cache().resolve("classes-" + digest(jars.getFirst().toString()));
+        Path cache = folder.resolve(version(jars, options) + ".aot");
+        if (!Files.exists(cache) && peers >= WORTH_MAKING_FOR_PEERS) {
+            make(PrivateFiles.createFolder(folder), cache, options);
+        }
+        if (!Files.exists(cache)) {
+            return options;
+        }
+        // At its own address the cache needs no patching, which would make each process a private copy.
+        List<String> all = new ArrayList<>(
+                List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+        all.addAll(options);
+        return all;
+    }
+
+    private static synchronized void make(Path folder, Path cache, List<String> options)
+            throws IOException, InterruptedException {
+        Path lockFile = folder.resolveSibling(folder.getFileName() + ".lock");
+        try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
+            lock.lock();
+            if (Files.exists(cache)) {
+                return;
+            }
+            PrivateFiles.deleteAll(folder);
+            Path scratch = PrivateFiles.createFolder(folder.resolve("rehearsal"));
+            try {
+                Files.move(Rehearsal.record(scratch, options), cache, ATOMIC_MOVE);
+                PrivateFiles.deleteAll(scratch);
+            } catch (IOException _) {
+                // Peers run as well without the cache. The logs that say what went wrong stay in the folder.
+            }
+        }
+    }
+
+    private static String version(List<Path> jars, List<String> options) throws IOException {
+        StringBuilder facts = new StringBuilder(Installation.java() + Runtime.version() + options);
+        facts.append(Files.readString(Installation.home().resolve(Installation.PEER_OPTIONS)));
+        for (Path jar : jars) {
+            facts.append(jar).append(Files.size(jar)).append(Files.getLastModifiedTime(jar));
+        }
+        return digest(facts.toString());
+    }
+
+    private static String digest(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
+    }
+}

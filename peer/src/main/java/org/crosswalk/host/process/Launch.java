@@ -1,0 +1,135 @@
+package org.crosswalk.host.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.function.Function;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.definition.DefinitionChange;
+import org.crosswalk.host.definition.DefinitionException;
+import org.crosswalk.host.definition.Sources;
+import org.crosswalk.model.network.Network;
+
+/**
+ * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
+ * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again. Addresses
+ * also do while no peer runs.
+ *
+ * @param warning what to say of edits that are not in force; empty if there are none
+ * @param isRefused whether {@code apply} would not take those either
+ */
+public record Launch(Sources sources, Network network, String warning, boolean isRefused) {
+    /** Fails if the start will, so that it does not replace the definition in force first. */
+    public interface Precondition {
+        void require(Network inForce) throws IOException;
+    }
+
+    /** {@code wanted} gives the peers that are to run under a definition. A read-only folder prevents no start. */
+    public static Launch of(Path folder, Function<Network, Collection<String>> wanted) throws IOException {
+        return of(folder, wanted, _ -> {});
+    }
+
+    /** Only the secrets say whether a peer has run, so a caller that knows of data has to look whether they are missing. */
+    public static Launch of(Path folder, Function<Network, Collection<String>> wanted, Precondition precondition)
+            throws IOException {
+        Applied applied = new Applied(folder);
+        applied.restoreIfLost();
+        String digest = applied.digest();
+        Launch launch = choose(applied, wanted);
+        if (launch.sources().digest().equals(digest) || !Files.isWritable(folder)) {
+            return launch;
+        }
+        return applied.exclusively(() -> {
+            // Another command may have put something into force meanwhile.
+            Launch current = applied.digest().equals(digest) ? launch : choose(applied, wanted);
+            if (!applied.digest().isEmpty()) {
+                precondition.require(applied.sources().read());
+            }
+            if (applied.hasAnyRun()) {
+                applied.update(current.sources());
+            } else {
+                applied.begin(current.sources());
+            }
+            return current;
+        });
+    }
+
+    private static Launch choose(Applied applied, Function<Network, Collection<String>> wanted) throws IOException {
+        Path folder = applied.folder();
+        if (applied.digest().isEmpty() || (!applied.hasAnyRun() && Files.isWritable(folder))) {
+            return of(applied.proposed());
+        }
+        Sources inForce = applied.sources();
+        Network before = inForce.read();
+
+        boolean isAdding = false;
+        try {
+            Sources edited = applied.proposed();
+            DefinitionChange change = new DefinitionChange(before, edited.equals(inForce) ? before : edited.read());
+            if (change.after().equals(before)) {
+                return new Launch(inForce, before, "", false);
+            }
+            // Clients go by the folder's addresses, and the old ones may be no use on this machine.
+            boolean isHarmless = change.after().meansTheSameAs(before);
+            if (isHarmless && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
+                return of(edited);
+            }
+            isAdding = isAdding(applied, change, wanted.apply(change.after()));
+            applied.requireSafe(change);
+            Removals.requireNone(change);
+            Applied.requireNoneRenamed(change);
+            return isAdding
+                    ? of(edited)
+                    : new Launch(
+                            inForce,
+                            before,
+                            folder + " has edits that are not in force; 'crosswalk apply' takes them up",
+                            false);
+        } catch (DefinitionException | IllegalArgumentException refusal) {
+            if (isAdding) {
+                throw refusal;
+            }
+            return new Launch(
+                    inForce,
+                    before,
+                    "the peers run the definition that is in force, and not the edits in %s: %s"
+                            .formatted(folder, refusal.getMessage()),
+                    true);
+        }
+    }
+
+    private static boolean isAnyRunning(Applied applied, Network network) throws IOException {
+        for (String peer : network.peers().keySet()) {
+            if (applied.isRunning(peer)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isAdding(Applied applied, DefinitionChange change, Collection<String> wanted)
+            throws IOException {
+        Network before = change.before();
+        for (String peer : wanted) {
+            if (before.peers().containsKey(peer)
+                    && !applied.isRunning(peer)
+                    && Credentials.of(applied.folder(), peer).hasRunBefore()) {
+                return false;
+            }
+        }
+        return wanted.stream().anyMatch(change.peers().added()::contains) && Files.isWritable(applied.folder());
+    }
+
+    private static Launch of(Sources sources) {
+        return new Launch(sources, sources.read(), "", false);
+    }
+
+    /** Fails with a message for the user unless the peer belongs to this definition. */
+    public String require(String peer) {
+        if (!warning.isEmpty() && !network.peers().containsKey(peer)) {
+            throw new IllegalArgumentException("there is no peer '%s' in force: %s".formatted(peer, warning));
+        }
+        return network.peer(peer).name();
+    }
+}

@@ -1,0 +1,65 @@
+package org.crosswalk.host.process;
+
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Network;
+
+/** The retirements that the third core cannot follow. */
+final class Retirements {
+    private Retirements() {}
+
+    /** Fails with a message for the user if the next definition cannot follow the one in force, which has its editions. */
+    static void requireSafe(Network inForce, Network next) {
+        Network following = next.after(inForce, inForce.since().next(), false);
+        for (String retired :
+                Sets.difference(inForce.peers().keySet(), next.peers().keySet())) {
+            requireConnected(retired, inForce, following);
+        }
+        for (String added :
+                Sets.difference(next.peers().keySet(), inForce.peers().keySet())) {
+            if (wereRowsKept(added, inForce)) {
+                throw new IllegalArgumentException(
+                        "nothing was changed, since the rows of an earlier peer named %s were kept; choose another name"
+                                .formatted(added));
+            }
+        }
+    }
+
+    /** Its neighbours have then logged those rows as their own, and could not tell them from what it sends anew. */
+    private static boolean wereRowsKept(String retired, Network network) {
+        return network.editions().stream()
+                .anyMatch(after -> after.edition() instanceof Edition edition
+                        && edition.keepsRows()
+                        && edition.earlier().peers().containsKey(retired)
+                        && !after.peers().containsKey(retired));
+    }
+
+    /** A peer shows a transaction only once its origin has said that it is whole, and that word travels by links. */
+    private static void requireConnected(String retired, Network before, Network after) {
+        SortedSet<String> staying = new TreeSet<>(
+                Sets.intersection(reached(before, retired), after.peers().keySet()));
+        if (staying.isEmpty()) {
+            return;
+        }
+        List<String> cutOff = List.copyOf(Sets.difference(staying, reached(after, staying.first())));
+        if (!cutOff.isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since retiring %s would cut %s off from %s, and what is on its way between them"
+                                    + " would be held for good. Retire those behind it too, or keep the two sides connected"
+                                    + " by a mapping, which need select nothing")
+                            .formatted(retired, cutOff.getFirst(), staying.first()));
+        }
+    }
+
+    private static Set<String> reached(Network network, String from) {
+        Set<String> reached = new HashSet<>();
+        Traverser.<String>forGraph(network::neighbours).breadthFirst(from).forEach(reached::add);
+        return reached;
+    }
+}

@@ -1,0 +1,130 @@
+package org.crosswalk.host.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The numbered batches that RocksDB may not yet have flushed, in {@link Segment}s. A segment is named for its first
+ * number, and is begun only when all earlier batches are durable. One thread uses it.
+ */
+final class BatchLog implements AutoCloseable {
+    static final int SEGMENT_BYTES = 4 << 20;
+
+    private static final String MARK = "synced-v2";
+    private static final Pattern NAME = Pattern.compile("batches-v1-(\\d{1,18})\\.log");
+
+    private final Path folder;
+    private final SyncMark mark;
+    private final NavigableSet<Long> firstNumbers = new TreeSet<>();
+    private Segment segment;
+    private long last;
+    private long synced;
+
+    /** Replaces the log that is there, all of which RocksDB must have flushed. */
+    BatchLog(Path folder, long flushed) throws IOException {
+        this.folder = folder;
+        last = flushed;
+        synced = flushed;
+        mark = new SyncMark(folder.resolve(MARK));
+        try {
+            mark.write(flushed);
+            for (long first : firstNumbersIn(folder)) {
+                Files.delete(folder.resolve(name(first)));
+            }
+            segment = beginSegment();
+        } catch (IOException e) {
+            mark.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Returns the batches that follow the flushed one, up to where a power cut has torn the log. It changes nothing.
+     *
+     * @throws StoreException if one is missing that had been synced
+     */
+    static List<byte[]> readAfter(Path folder, long flushed) throws IOException {
+        List<byte[]> unflushed = new ArrayList<>();
+        long synced = SyncMark.read(folder.resolve(MARK));
+        for (long first : firstNumbersIn(folder)) {
+            Segment.Found found = Segment.read(folder.resolve(name(first)), first);
+            long known = flushed + unflushed.size() + 1 - first;
+            if (known >= 0) {
+                found.batches().stream().skip(known).forEach(unflushed::add);
+            }
+            synced = Math.max(synced, Math.max(first - 1, found.synced()));
+        }
+        if (flushed + unflushed.size() < synced) {
+            throw StoreException.lostWrites();
+        }
+        return unflushed;
+    }
+
+    static boolean isIn(Path folder) throws IOException {
+        return Files.exists(folder.resolve(MARK)) || !firstNumbersIn(folder).isEmpty();
+    }
+
+    long nextNumber() {
+        return last + 1;
+    }
+
+    void append(byte[] batch) throws IOException {
+        segment.append(++last, synced, batch);
+    }
+
+    void sync() throws IOException {
+        if (synced < last) {
+            segment.sync();
+            synced = last;
+            mark.write(synced);
+        }
+    }
+
+    boolean isSegmentFull() {
+        return segment.usedBytes() >= SEGMENT_BYTES;
+    }
+
+    /** Goes on in a new segment, and deletes those that hold nothing after the flushed batch. */
+    void roll(long flushed) throws IOException {
+        sync();
+        segment.close();
+        segment = beginSegment();
+        while (firstNumbers.size() > 1 && firstNumbers.higher(firstNumbers.first()) <= flushed + 1) {
+            Files.delete(folder.resolve(name(firstNumbers.removeFirst())));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (mark) {
+            segment.close();
+        }
+    }
+
+    private Segment beginSegment() throws IOException {
+        firstNumbers.add(nextNumber());
+        return new Segment(folder, name(nextNumber()));
+    }
+
+    private static String name(long firstNumber) {
+        return "batches-v1-" + firstNumber + ".log";
+    }
+
+    private static List<Long> firstNumbersIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> NAME.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .map(name -> Long.valueOf(name.group(1)))
+                    .sorted()
+                    .toList();
+        }
+    }
+}

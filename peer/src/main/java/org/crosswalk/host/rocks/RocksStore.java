@@ -1,0 +1,219 @@
+package org.crosswalk.host.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * The store on RocksDB, which keeps no log of its own: a {@link BatchLog} holds what it has not flushed. One thread at a
+ * time reads, writes and syncs it; others may copy it. Failures are {@link StoreException}s.
+ */
+public final class RocksStore implements Store, AutoCloseable {
+    /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
+    private static final String MARK_OF_FORMAT_4 = "synced-v1";
+
+    private final NativePath path;
+    private final Tuning tuning;
+    private final RocksDB db;
+    private final BatchLog log;
+
+    /** Cursors that have served a scan since the last write. Scans nest, so there may be several. */
+    private final Deque<Cursor> current = new ArrayDeque<>();
+
+    /** Cursors from before the last write. They pin old files, so the next write closes those still here. */
+    private final Deque<Cursor> stale = new ArrayDeque<>();
+
+    private final AtomicLong writeCount = new AtomicLong();
+
+    private RocksStore(NativePath path, Tuning tuning, RocksDB db, BatchLog log) {
+        this.path = path;
+        this.tuning = tuning;
+        this.db = db;
+        this.log = log;
+    }
+
+    public static RocksStore open(Path folder) throws IOException {
+        RocksDB.loadLibrary();
+        PrivateFiles.restrict(PrivateFiles.createFolder(folder));
+        NativePath path = new NativePath(folder);
+        Tuning tuning = new Tuning();
+        RocksDB db = null;
+        try {
+            List<byte[]> unflushed = readUnflushed(tuning, folder, path);
+            db = RocksDB.open(tuning.options, path.path().toString());
+            for (byte[] batch : unflushed) {
+                apply(db, tuning, batch);
+            }
+            try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
+                db.flush(waiting);
+            }
+            Files.deleteIfExists(folder.resolve(MARK_OF_FORMAT_4));
+            return new RocksStore(path, tuning, db, new BatchLog(folder, lastFlushed(db, tuning)));
+        } catch (RocksDBException | IOException | StoreException e) {
+            if (db != null) {
+                db.close();
+            }
+            tuning.close();
+            path.close();
+            throw StoreException.of(e);
+        }
+    }
+
+    static boolean isIn(Path folder) {
+        return Files.exists(folder.resolve("CURRENT"));
+    }
+
+    /** It only reads: opening for writing would delete the files that a damaged store no longer lists. */
+    private static List<byte[]> readUnflushed(Tuning tuning, Path folder, NativePath path)
+            throws RocksDBException, IOException {
+        long sequence = SyncMark.read(folder.resolve(MARK_OF_FORMAT_4));
+        if (!isIn(folder)) {
+            if (sequence == 0 && !BatchLog.isIn(folder)) {
+                return List.of();
+            }
+            throw StoreException.damaged(new IOException("its file CURRENT is missing"));
+        }
+        try (RocksDB found = RocksDB.openReadOnly(tuning.options, path.path().toString())) {
+            if (found.getLatestSequenceNumber() < sequence) {
+                throw StoreException.lostWrites();
+            }
+            return BatchLog.readAfter(folder, lastFlushed(found, tuning));
+        }
+    }
+
+    private static long lastFlushed(RocksDB db, Tuning tuning) throws RocksDBException {
+        return PackedBatch.number(db.get(tuning.flushedOnly, PackedBatch.NUMBER_KEY));
+    }
+
+    private static void apply(RocksDB db, Tuning tuning, byte[] packed) throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch(packed)) {
+            db.write(tuning.unlogged, batch);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        try {
+            return db.get(key);
+        } catch (RocksDBException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, Visitor visitor) {
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return;
+        }
+        long writeCountBefore = writeCount();
+        try {
+            Cursor cursor = takeCursor(to);
+            try {
+                cursor.scan(from, to, visitor);
+            } finally {
+                (writeCount() == writeCountBefore ? current : stale).push(cursor);
+            }
+        } catch (RocksDBException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    private Cursor takeCursor(byte[] to) throws RocksDBException {
+        if (current.isEmpty() && !stale.isEmpty()) {
+            stale.getFirst().refresh();
+            current.push(stale.pop());
+        }
+        while (!current.isEmpty() && !current.getFirst().takes(to)) {
+            current.pop().close();
+        }
+        return current.isEmpty() ? new Cursor(db, to.length) : current.pop();
+    }
+
+    @Override
+    public void write(List<Write> writes) {
+        if (writes.isEmpty()) {
+            return;
+        }
+        retireCursors();
+        byte[] batch = PackedBatch.of(log.nextNumber(), writes);
+        try {
+            log.append(batch);
+            apply(db, tuning, batch);
+            if (log.isSegmentFull()) {
+                log.roll(lastFlushed(db, tuning));
+            }
+        } catch (RocksDBException | IOException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    /** Any thread may ask. */
+    public long writeCount() {
+        return writeCount.get();
+    }
+
+    private void retireCursors() {
+        writeCount.incrementAndGet();
+        stale.forEach(Cursor::close);
+        stale.clear();
+        stale.addAll(current);
+        current.clear();
+    }
+
+    /** It costs nothing if nothing was written since the last time. */
+    @Override
+    public void sync() {
+        try {
+            log.sync();
+        } catch (IOException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    /**
+     * Makes a store in a new folder that holds this one as it is now. It flushes, so the copy needs no log, and it links
+     * files where it can, so it is quick.
+     */
+    public void copyTo(Path folder) {
+        try (Checkpoint checkpoint = Checkpoint.create(db);
+                NativePath parent = new NativePath(folder.toAbsolutePath().resolveSibling(""))) {
+            checkpoint.createCheckpoint(
+                    parent.path().resolve(folder.getFileName()).toString());
+        } catch (RocksDBException | IOException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    /** Reads every file of the store, and checks it against its checksums. */
+    public void verify() {
+        try {
+            db.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    /** No other call may be under way, or follow. */
+    @Override
+    public void close() throws IOException {
+        current.forEach(Cursor::close);
+        stale.forEach(Cursor::close);
+        db.close();
+        tuning.close();
+        path.close();
+        log.close();
+    }
+}

@@ -1,0 +1,284 @@
+package org.crosswalk.host.sql;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that brings the copy up to the published steps, and builds it anew when steps cannot. */
+final class Follower implements Runnable {
+    private static final int PAGE_ROWS = 2000;
+    private static final int PAGE_STEPS = 64;
+    private static final long FULL_BELOW_BYTES = 1 << 20;
+
+    private final Path file;
+    private final Peer peer;
+    private final long series;
+    private final Feed feed;
+    private final Backlog backlog;
+    private final ReaderPool readers;
+
+    private @Nullable SqliteWriter copy;
+
+    /** The last step that was applied, or {@link SqliteWriter#UNFINISHED} if the copy is to be rebuilt. */
+    private long applied = SqliteWriter.UNFINISHED;
+
+    /** A rebuild reads rows while they change. The copy matches a step again only from this one on. */
+    private long wholeFrom;
+
+    /** The engine had no step at the start, so empty tables are a right copy of step 0. */
+    private boolean startsEmpty;
+
+    private volatile long durable;
+
+    /** When a query that came as the present rebuild began gives up. */
+    private volatile @Nullable Deadline rebuildDue;
+
+    private final Duration timeLimit;
+
+    Follower(Path file, Peer peer, long series, Feed feed, Backlog backlog, ReaderPool readers, Duration timeLimit) {
+        this.timeLimit = timeLimit;
+        this.file = file;
+        this.peer = peer;
+        this.series = series;
+        this.feed = feed;
+        this.backlog = backlog;
+        this.readers = readers;
+    }
+
+    /**
+     * Keeps the file only if it shows one of the engine's steps. This cannot wait: once the engine has gone on, a copy
+     * of steps that it lost would look like a copy of the new ones.
+     */
+    void adopt(long lastStep) throws IOException {
+        try {
+            if (Files.exists(file)) {
+                readers.checksums.load();
+                applied = copy().adapt(peer, series);
+            }
+        } catch (SQLException e) {
+            warn("the copy of the tables cannot be read, and will be rebuilt", e);
+        }
+        if (applied == SqliteWriter.UNFINISHED || applied > lastStep) {
+            discard();
+            startsEmpty = lastStep == 0;
+        }
+        backlog.reached(applied);
+        if (lastStep > 0) {
+            backlog.planSync();
+        }
+    }
+
+    boolean isOverdue() {
+        Deadline due = rebuildDue;
+        return due != null && due.remainingNs() <= 0;
+    }
+
+    long durableStep() {
+        return durable;
+    }
+
+    @Override
+    public void run() {
+        try {
+            for (Backlog.Work work = backlog.awaitWork(); !work.last(); work = backlog.awaitWork()) {
+                attempt(work);
+            }
+        } catch (InterruptedException _) {
+            // Only closing interrupts this thread, and the next start catches up.
+        } finally {
+            closeCopy();
+        }
+    }
+
+    private void attempt(Backlog.Work work) throws InterruptedException {
+        try {
+            if (work.damaged() || applied == SqliteWriter.UNFINISHED || hasGoneBack() || !catchUp(work)) {
+                rebuild();
+                catchUp(work);
+            }
+            if (work.sync() && applied >= wholeFrom && copy().checkpoint()) {
+                durable = applied;
+            } else if (durable < applied || applied < wholeFrom) {
+                backlog.planSync();
+            }
+        } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            warn("the copy of the tables could not be written, and will be tried again", e);
+            closeCopy(!Sqlite.isDamage(e) && isDiskFull());
+            if (Sqlite.isDamage(e)) {
+                applied = SqliteWriter.UNFINISHED;
+                backlog.reached(applied);
+                if (!work.damaged()) {
+                    backlog.reportDamage();
+                    return;
+                }
+            }
+            backlog.failed(e instanceof SQLException failure ? Sqlite.reason(failure) : String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** A copy that was closed after a failure may open with less of its log. */
+    private boolean hasGoneBack() throws SQLException {
+        return copy == null && copy().step() != shownAt(applied);
+    }
+
+    private long shownAt(long step) {
+        return step >= wholeFrom ? step : SqliteWriter.UNFINISHED;
+    }
+
+    /** Returns false if a step that it needs is no longer kept. */
+    private boolean catchUp(Backlog.Work work) throws SQLException, IOException, InterruptedException {
+        long inMemoryAfter = work.upTo() - work.steps().size();
+        while (applied < inMemoryAfter) {
+            int limit = (int) Math.min(PAGE_STEPS, inMemoryAfter - applied);
+            List<Step> page = feed.steps(applied, limit).orElse(List.of());
+            if (page.isEmpty()) {
+                return false;
+            }
+            apply(page);
+        }
+        if (applied < work.upTo()) {
+            apply(work.steps()
+                    .subList((int) (applied - inMemoryAfter), work.steps().size()));
+        }
+        return true;
+    }
+
+    private void apply(List<Step> steps) throws SQLException, IOException, InterruptedException {
+        copy().begin();
+        for (Step step : steps) {
+            copy().write(step.changes());
+            if (step.isInParts()) {
+                writeParts(step);
+            }
+        }
+        commit(steps.getLast().number());
+        boundLog();
+    }
+
+    private void writeParts(Step step) throws SQLException, IOException {
+        byte[] place = null;
+        do {
+            Step.Part part = feed.part(step.number(), place)
+                    .orElseThrow(() -> new IOException("step " + step.number() + " is no longer kept"));
+            copy().write(part.changes());
+            place = part.next();
+        } while (place != null);
+    }
+
+    private void boundLog() throws SQLException, IOException, InterruptedException {
+        if (!copy().logIsLong()) {
+            readers.endDrain();
+        } else if (readers.drain()) {
+            readers.pause();
+            try {
+                durable = copy().checkpoint() && applied >= wholeFrom ? applied : durable;
+            } finally {
+                readers.resume();
+            }
+        }
+    }
+
+    private void commit(long step) throws SQLException, IOException {
+        long shown = shownAt(step);
+        copy().commit(shown);
+        applied = step;
+        rebuildDue = shown == SqliteWriter.UNFINISHED ? rebuildDue : null;
+        try {
+            // Before the waiting queries start, which would keep the log from being emptied.
+            copy().checkpointIfDue();
+        } finally {
+            backlog.reached(shown);
+        }
+    }
+
+    private void rebuild() throws SQLException, IOException, InterruptedException {
+        backlog.reached(SqliteWriter.UNFINISHED);
+        rebuildDue = Objects.requireNonNullElse(rebuildDue, Deadline.after(timeLimit));
+        readers.pause();
+        try {
+            discard();
+            copy().createTables(peer, series);
+        } finally {
+            readers.resume();
+        }
+        boolean empty = startsEmpty;
+        startsEmpty = false;
+        long from = empty ? 0 : feed.lastStep();
+        for (Table table : peer.tables().values()) {
+            if (!empty) {
+                load(table);
+            }
+            copy().createIndexes(table);
+        }
+        wholeFrom = empty ? 0 : feed.lastStep();
+        copy().begin();
+        commit(from);
+    }
+
+    private void load(Table table) throws SQLException, IOException {
+        List<Step.Change> page = feed.rows(table, null, PAGE_ROWS);
+        while (!page.isEmpty()) {
+            copy().begin();
+            copy().write(page);
+            copy().commit(SqliteWriter.UNFINISHED);
+            copy().checkpointIfDue();
+            page = feed.rows(table, page.getLast().key(), PAGE_ROWS);
+        }
+    }
+
+    private SqliteWriter copy() throws SQLException {
+        if (copy == null) {
+            copy = new SqliteWriter(file, readers.checksums);
+        }
+        return copy;
+    }
+
+    private void discard() throws IOException {
+        closeCopy();
+        applied = SqliteWriter.UNFINISHED;
+        PrivateFiles.createFolder(file.resolveSibling(""));
+        SqliteWriter.delete(file);
+        readers.checksums.load();
+    }
+
+    private boolean isDiskFull() {
+        return Files.exists(file) && file.toFile().getUsableSpace() < FULL_BELOW_BYTES;
+    }
+
+    private void closeCopy() {
+        closeCopy(false);
+    }
+
+    private void closeCopy(boolean staysReadable) {
+        try {
+            if (staysReadable) {
+                readers.holdOpen();
+            } else {
+                readers.closeIdle();
+            }
+            if (copy != null) {
+                copy.close();
+            }
+        } catch (SQLException | IOException e) {
+            warn("the copy of the tables could not be closed", e);
+        }
+        copy = null;
+    }
+
+    private static void warn(String message, Throwable cause) {
+        System.getLogger(Follower.class.getName()).log(Level.WARNING, message, cause);
+    }
+}

@@ -1,5 +1,0 @@
-/** The connections between neighbours: mutual TLS, framing, dialling and keep-alives. */
-@NullMarked
-package org.crosswalk.link;
-
-import org.jspecify.annotations.NullMarked;

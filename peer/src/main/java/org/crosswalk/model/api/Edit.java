@@ -1,0 +1,49 @@
+package org.crosswalk.model.api;
+
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One edit of a local transaction. Cells are by column position, keys are in the order of the primary key, and all
+ * values are already fitted to their columns.
+ */
+public sealed interface Edit {
+    sealed interface OfRow extends Edit {
+        Table table();
+    }
+
+    /** Columns that are left out show their default. */
+    record Insert(Table table, Map<Integer, Value> cells) implements OfRow {}
+
+    /** An insert if the key is absent, else an update of the given columns. */
+    record Upsert(Table table, Map<Integer, Value> cells) implements OfRow {}
+
+    record Update(Table table, List<Value> key, Map<Integer, Value> cells) implements OfRow {}
+
+    /** If it {@code isOnlyExpected}, the transaction is refused if an action reaches a row that no {@link Expect} names. */
+    record Delete(Table table, List<Value> key, boolean isOnlyExpected) implements OfRow {
+        public Delete(Table table, List<Value> key) {
+            this(table, key, false);
+        }
+    }
+
+    /**
+     * Changes nothing, but has the transaction refused unless the row had these cells before it began.
+     *
+     * @param cells null if the row is to be absent
+     */
+    record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) implements Edit {}
+
+    /**
+     * Changes nothing, and comes last: the time in UTC at which the peer got the request, for columns whose default is the time. No
+     * client sends it, and it is no part of what a repeat must have in common with its request.
+     */
+    record Arrival(LocalDateTime time) implements Edit {}
+
+    /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
+    record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}
+}

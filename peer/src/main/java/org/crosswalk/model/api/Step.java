@@ -1,0 +1,52 @@
+package org.crosswalk.model.api;
+
+import java.util.List;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Weights;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change of the visible tables. Steps are numbered from 1, without gaps, and name each row once.
+ *
+ * @param changesInParts if it is not 0, the step is too large for the heap: its lists are empty, and it is read {@link Part} by part
+ */
+public record Step(long number, List<String> transactions, List<Change> changes, long changesInParts) {
+    /** {@code row} has every column, or is null for a removed row. */
+    public record Change(
+            Table table, List<Value> key, @Nullable List<Value> row) {
+        public Change {
+            row = table.widen(row);
+        }
+
+        public int weight() {
+            return Weights.ofRow(row == null ? key : row);
+        }
+    }
+
+    /**
+     * Some of a large step. All of its transactions come before any change.
+     *
+     * @param next where the next part begins, or null after the last
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Part(List<String> transactions, List<Change> changes, byte @Nullable [] next) {}
+
+    public Step(long number, List<String> transactions, List<Change> changes) {
+        this(number, transactions, changes, 0);
+    }
+
+    public boolean isInParts() {
+        return changesInParts > 0;
+    }
+
+    /** How many rows it changes. */
+    public long size() {
+        return changes.size() + changesInParts;
+    }
+
+    /** Of what it has in the heap; at least 1. */
+    public long weight() {
+        return Math.max(1, changes.stream().mapToLong(Change::weight).sum());
+    }
+}

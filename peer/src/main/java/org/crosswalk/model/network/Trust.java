@@ -1,0 +1,28 @@
+package org.crosswalk.model.network;
+
+import java.util.Map;
+import java.util.Set;
+
+/** Whom a peer believes. A table's own rank for an origin replaces the general one; its lists add to the general ones. */
+public record Trust(Rules general, Map<String, Rules> tables, Set<String> strictOrder) {
+    public record Rules(Map<String, Integer> rank, Set<String> distrust, Set<String> acceptDeletes) {
+        public static final Rules NONE = new Rules(Map.of(), Set.of(), Set.of());
+    }
+
+    public int rank(String table, String origin) {
+        return of(table).rank().getOrDefault(origin, general.rank().getOrDefault(origin, 0));
+    }
+
+    public boolean distrusts(String table, String origin) {
+        return general.distrust().contains(origin) || of(table).distrust().contains(origin);
+    }
+
+    public boolean acceptsDeletes(String table, String origin) {
+        return general.acceptDeletes().contains(origin)
+                || of(table).acceptDeletes().contains(origin);
+    }
+
+    private Rules of(String table) {
+        return tables.getOrDefault(table, Rules.NONE);
+    }
+}

@@ -1,5 +1,0 @@
-/** A network's definition: its peers, their schemas and trust policies, and the mappings between them. */
-@NullMarked
-package org.crosswalk.network;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package org.crosswalk.protocol;
-
-import java.util.List;
-
-/** The rows from which a mapping has made a value. */
-public record Premises(String mapping, List<Explanation> rows) {}

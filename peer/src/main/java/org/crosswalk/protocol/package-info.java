@@ -1,5 +1,0 @@
-/** What clients ask of a peer and what they get back, as plain data. */
-@NullMarked
-package org.crosswalk.protocol;
-
-import org.jspecify.annotations.NullMarked;

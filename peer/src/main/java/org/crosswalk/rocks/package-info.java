@@ -1,5 +1,0 @@
-/** A peer's data folder, and the store on RocksDB inside it. */
-@NullMarked
-package org.crosswalk.rocks;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Moves rows between a peer and CSV files, as spreadsheets write and read them. */
-@NullMarked
-package org.crosswalk.sheet;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Answers read-only SQL from a SQLite copy of the visible tables, which follows the engine's steps. */
-@NullMarked
-package org.crosswalk.sql;
-
-import org.jspecify.annotations.NullMarked;

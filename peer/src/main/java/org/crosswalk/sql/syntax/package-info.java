@@ -1,5 +1,0 @@
-/** Parses the SQL that users write, for the peer and for the shell. */
-@NullMarked
-package org.crosswalk.sql.syntax;
-
-import org.jspecify.annotations.NullMarked;

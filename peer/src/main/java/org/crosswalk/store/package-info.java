@@ -1,5 +1,0 @@
-/** The ordered key-value store that holds a peer's state. */
-@NullMarked
-package org.crosswalk.store;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,73 @@
+package org.crosswalk.tools.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.client.RemoteTables;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk export}. */
+@Command(name = "export", description = "Writes a table as CSV that is safe to open in a spreadsheet.")
+final class ExportCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private PeerArguments peer;
+
+    @Parameters(index = "2", paramLabel = "TABLE", description = "The table to write.")
+    private String table;
+
+    @Parameters(index = "3", arity = "0..1", paramLabel = "FILE", description = "Without it, standard output.")
+    private @Nullable Path file;
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        if (file == null) {
+            writeTo(out);
+        } else {
+            long rows = toFile(file);
+            out.println("Exported " + rows + (rows == 1 ? " row to " : " rows to ") + file + ".");
+        }
+        return 0;
+    }
+
+    /** Returns the number of rows. */
+    private long writeTo(Writer out) throws IOException {
+        RemoteTables remote = peer.tables();
+        PeerClient.Export export = remote.client().export(remote.table(table).name());
+        try (Reader csv = new InputStreamReader(export.csv(), UTF_8)) {
+            csv.transferTo(out);
+        } catch (IOException e) {
+            throw new IOException("the export was cut short: " + Main.describe(e), e);
+        }
+        return export.rows();
+    }
+
+    private long toFile(Path file) throws IOException {
+        AtomicLong rows = new AtomicLong();
+        OutputFile.write(file, draft -> {
+            try (Writer out = Files.newBufferedWriter(draft)) {
+                // Without a byte order mark, Excel does not read UTF-8.
+                out.write('\uFEFF');
+                rows.set(writeTo(out));
+            }
+        });
+        return rows.get();
+    }
+}

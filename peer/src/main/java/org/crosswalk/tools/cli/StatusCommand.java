@@ -1,0 +1,125 @@
+package org.crosswalk.tools.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.crosswalk.host.client.StatusSurvey;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Lifetime;
+import org.crosswalk.model.api.Status;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk status}. */
+@Command(name = "status", description = "Shows the state of every peer in one table, and fails unless all are ready.")
+final class StatusCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private NetworkArgument network;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        StatusSurvey sweep = StatusSurvey.of(network.folder, network.read());
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
+        for (String peer : network.read().peers().keySet()) {
+            Status status = sweep.statuses().get(peer);
+            String problem = sweep.problems().getOrDefault(peer, "");
+            String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
+            rows.add(
+                    status != null ? row(status, problem, sweep) : List.of(peer, silence, "", "", "", "", "", problem));
+        }
+        Columns.print(rows, spec.commandLine().getOut());
+        boolean allReady = reportCertificates()
+                && sweep.problems().isEmpty()
+                && sweep.statuses().values().stream()
+                        .allMatch(status -> status.state().equals("ready"));
+        return allReady ? 0 : 1;
+    }
+
+    /** Returns false if one is revoked. They are renewed together, so one warning of their end does for all. */
+    private boolean reportCertificates() throws IOException {
+        PrintWriter err = spec.commandLine().getErr();
+        boolean isNoneRevoked = true;
+        Optional<String> warning = Optional.empty();
+        for (String peer : network.read().peers().keySet()) {
+            Credentials own = Credentials.of(network.folder, peer);
+            if (own.hasCertificate()) {
+                X509Certificate certificate = own.certificate();
+                if (own.revoked().contains(certificate)) {
+                    err.println("the certificate of " + peer + " is revoked");
+                    isNoneRevoked = false;
+                } else if (warning.isEmpty()) {
+                    warning = Lifetime.PEER.warning(certificate, Instant.now());
+                }
+            }
+        }
+        warning.ifPresent(err::println);
+        return isNoneRevoked;
+    }
+
+    private static List<String> row(Status status, String problem, StatusSurvey sweep) {
+        List<String> down = status.links().stream()
+                .filter(link -> !link.connected())
+                .map(Status.Link::peer)
+                .toList();
+        List<String> notes = new ArrayList<>();
+        if (!problem.isEmpty() && !status.state().equals("recovering")) {
+            notes.add(problem);
+        }
+        if (status.changing()) {
+            notes.add("following a change");
+        }
+        note("a value lost where two rows were inserted as ", status.collisions(), notes);
+        note("there is an orphaned edit of ", status.orphans(), notes);
+        note(notes, "may have lost transactions with the disk of", status.lostWith());
+        note(notes, "waits for", status.waitingFor());
+        note(notes, "older definition at", behind(status, sweep));
+        note(notes, "newer definition at", status.ahead());
+        note(notes, "no link to", status.offline() ? List.of() : down);
+        note(notes, "chase stopped at", status.stopped());
+        return List.of(
+                status.peer(),
+                status.offline() ? status.state() + ", offline" : status.state(),
+                (status.links().size() - down.size()) + "/" + status.links().size(),
+                Long.toString(
+                        status.links().stream().mapToLong(Status.Link::backlog).sum()),
+                Long.toString(status.held()),
+                Long.toString(status.placeholders()),
+                Long.toString(status.onOneDisk()),
+                String.join("; ", notes));
+    }
+
+    /** A peer takes a neighbour for behind until they meet, but that one may have said otherwise just now. */
+    private static List<String> behind(Status status, StatusSurvey sweep) {
+        return status.behind().stream()
+                .filter(name -> {
+                    Status other = sweep.statuses().get(name);
+                    return other == null || !other.definition().equals(status.definition());
+                })
+                .toList();
+    }
+
+    /** A hub may have a hundred neighbours, and a row has one line. */
+    private static void note(List<String> notes, String what, List<String> names) {
+        if (!names.isEmpty()) {
+            notes.add(what + " " + Columns.some(names, 4));
+        }
+    }
+
+    private static void note(String words, Status.Rows listed, List<String> notes) {
+        if (listed.count() > 0) {
+            long more = listed.count() - listed.rows().size();
+            notes.add(words + String.join(", ", listed.rows()) + (more > 0 ? " and " + more + " more" : ""));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package org.crosswalk.tools.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+
+/** Where a database is, and how to sign in to it, in the forms that psql takes. */
+public final class Database {
+    private static final Pattern URL = Pattern.compile("postgres(?:ql)?://(?:(?<user>[^/?]*)@)?"
+            + "(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?<port>:[0-9]{1,5})?/(?<name>[^/?]+)(?:\\?(?<options>.+))?");
+
+    /** The driver has many more, some of which load classes or write files. */
+    private static final List<String> OPTIONS = List.of("sslmode", "sslrootcert", "sslcert", "sslkey");
+
+    private static final String SILENCE_SECONDS = "120";
+
+    private final String place;
+    private final String name;
+    private final Properties properties = new Properties();
+
+    /** The driver itself looks in {@code .pgpass} if the environment has no password. */
+    public Database(String url, Map<String, String> environment) {
+        Matcher parts = URL.matcher(url);
+        // The URL is not repeated, since it may have a password.
+        if (!parts.matches()) {
+            throw new IllegalArgumentException("the URL must be such as postgresql://user@host:5432/database");
+        }
+        String user = parts.group("user");
+        if (user != null && user.contains(":")) {
+            throw new IllegalArgumentException(
+                    "others could see a password in the URL; put it in PGPASSWORD or in ~/.pgpass");
+        }
+        place = parts.group("host") + Objects.requireNonNullElse(parts.group("port"), ":5432");
+        name = decoded(parts.group("name"));
+        for (String setting : List.of("user", "password")) {
+            inherit(setting, environment);
+        }
+        OPTIONS.forEach(option -> inherit(option, environment));
+        if (user != null) {
+            properties.setProperty("user", decoded(user));
+        }
+        if (parts.group("options") != null) {
+            Pattern.compile("&").splitAsStream(parts.group("options")).forEach(this::setOption);
+        }
+        properties.setProperty("ApplicationName", "crosswalk");
+        properties.setProperty("socketTimeout", SILENCE_SECONDS);
+    }
+
+    private void inherit(String setting, Map<String, String> environment) {
+        String value = environment.getOrDefault("PG" + setting.toUpperCase(Locale.ROOT), "");
+        if (!value.isEmpty()) {
+            properties.setProperty(setting, value);
+        }
+    }
+
+    private void setOption(String option) {
+        String[] pair = option.split("=", 2);
+        if (pair.length < 2 || !OPTIONS.contains(pair[0])) {
+            throw new IllegalArgumentException("the URL may have only the options " + String.join(", ", OPTIONS));
+        }
+        properties.setProperty(pair[0], decoded(pair[1]));
+    }
+
+    /** A plus is a space only in a form. */
+    private static String decoded(String part) {
+        return URLDecoder.decode(part.replace("+", "%2B"), UTF_8);
+    }
+
+    Connection connect() throws SQLException {
+        Connection connection =
+                new Driver().connect("jdbc:postgresql://" + place + "/" + URLEncoder.encode(name, UTF_8), properties);
+        if (connection == null) {
+            throw new SQLException("that is not a host and a port");
+        }
+        return connection;
+    }
+
+    @Override
+    public String toString() {
+        return name + " at " + place;
+    }
+}

@@ -1,0 +1,184 @@
+package org.crosswalk.tools.sheet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.host.sql.syntax.SqlText;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+
+/** A file whose every row fits a table. It is read several times instead of being kept in memory. */
+public final class CheckedSheet {
+    private static final long MAX_BYTES = 1L << 30;
+    private static final int MAX_PROBLEMS = 20;
+
+    interface RowAction {
+        void take(long line, Map<Integer, Value> cells) throws IOException;
+    }
+
+    final Table table;
+
+    /** The columns of the key that the sheet leaves to be generated. */
+    final List<Integer> unnamedIds;
+
+    final InnerReferences references;
+
+    /** Whether a {@link KeyCheck} could find anything. */
+    boolean hasDoubtfulKey;
+
+    /** Rows above it are left out, and need not fit. */
+    final long fromLine;
+
+    private final Path file;
+    private final SheetOptions options;
+    private final RowReader reader;
+    private final List<Object> version;
+    private long rows;
+
+    /** Throws a {@link SheetException} with the first lines that do not fit. */
+    public CheckedSheet(Path file, Table table, SheetOptions options, long fromLine, Progress progress)
+            throws IOException {
+        this.fromLine = fromLine;
+        this.file = file;
+        this.table = table;
+        this.options = options;
+        references = new InnerReferences(table);
+        if (!Files.exists(file)) {
+            throw new NoSuchFileException(file.toString());
+        }
+        if (!Files.isRegularFile(file) || Files.size(file) > MAX_BYTES) {
+            throw new SheetException("it must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
+        }
+        version = version(file);
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            if (sheet.header.line() > 1) {
+                progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
+            }
+            unnamedIds = sheet.header.unnamedIds(table);
+            if (options.mode() == SheetOptions.Mode.INSERT) {
+                sheet.header.checkForNewRows(table);
+            }
+            reader = new RowReader(table, sheet.header, options);
+            for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
+                reader.observe(row, row.line() < fromLine);
+                rows += row.line() < fromLine ? 0 : 1;
+            }
+            reader.observedAll();
+        }
+        check(progress);
+        if (reader.hasSpareCommas()) {
+            try (Sheet sheet = new Sheet(file, table, options)) {
+                new StrayCommas(table, sheet.header, reader, sheet.hasSpacedCommas).check(sheet, fromLine);
+            }
+        }
+        requireUnchanged();
+        if (reader.firstRounding != null) {
+            progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
+        }
+        if (reader.firstSkipped != null) {
+            progress.note("Empty cells leave the table's values as they are, first on " + reader.firstSkipped
+                    + ". With --erase-empty they erase them.");
+        }
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    void forEach(RowAction action) throws IOException {
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
+                if (row.line() >= fromLine) {
+                    action.take(row.line(), reader.read(row));
+                }
+            }
+        }
+        requireUnchanged();
+    }
+
+    /** The keys of the rows that are left out, as far as those fit. An earlier run may have committed them. */
+    Set<List<Value>> keysLeftOut() throws IOException {
+        Set<List<Value>> keys = new HashSet<>();
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null && row.line() < fromLine; row = sheet.next()) {
+                try {
+                    keys.add(key(reader.read(row)));
+                } catch (SheetException _) {
+                    // It is no row of the table.
+                }
+            }
+        }
+        return keys;
+    }
+
+    /** Throws unless the rows that have been read so far are those that were checked. */
+    void requireUnchanged() throws IOException {
+        if (!version(file).equals(version)) {
+            throw new SheetException("it has been changed during its import");
+        }
+    }
+
+    private static List<Object> version(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return List.of(attributes.size(), attributes.lastModifiedTime(), String.valueOf(attributes.fileKey()));
+    }
+
+    List<Value> key(Map<Integer, Value> cells) {
+        return table.key().stream()
+                .map(column ->
+                        cells.getOrDefault(column, table.columns().get(column).defaultValue()))
+                .toList();
+    }
+
+    private void check(Progress progress) throws IOException {
+        List<String> problems = new ArrayList<>();
+        Map<String, Long> lineOfKey = new HashMap<>();
+        long checked = 0;
+        long firstWithKey = 0;
+        boolean startsWithoutKey = false;
+        try (Sheet sheet = new Sheet(file, table, options)) {
+            for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
+                if (row.line() < fromLine) {
+                    continue;
+                }
+                if (firstWithKey == 0 && !reader.lacksKey(row)) {
+                    firstWithKey = row.line();
+                    startsWithoutKey = !problems.isEmpty();
+                }
+                try {
+                    Map<Integer, Value> cells = reader.read(row);
+                    references.add(row.line(), cells);
+                    List<Value> values = key(cells);
+                    hasDoubtfulKey |= values.stream().anyMatch(KeyCheck::isDoubtful);
+                    String key = SqlText.row(values);
+                    // A key that is still to be generated is like no other.
+                    Long earlier = values.contains(Value.NULL) ? null : lineOfKey.putIfAbsent(key, row.line());
+                    if (earlier != null) {
+                        problems.add("line " + row.line() + ": the key " + key + " is on line " + earlier + " too");
+                    }
+                } catch (SheetException e) {
+                    problems.add(e.getMessage());
+                }
+                progress.show("Checking", ++checked, rows);
+            }
+        }
+        if (!problems.isEmpty()) {
+            if (problems.size() == MAX_PROBLEMS) {
+                problems.add("...");
+            }
+            if (startsWithoutKey) {
+                problems.add(
+                        "If the rows begin only on line %1$d, say so with --from-line %1$d.".formatted(firstWithKey));
+            }
+            throw new SheetException(String.join("\n", problems));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.crosswalk.host.driver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TickTest {
+    private static final long MS = 1_000_000;
+
+    private Path scheduler;
+    private Tick tick;
+    private long nowMs;
+    private long ranMs = 5000;
+    private long queuedMs = 90_000;
+
+    @BeforeEach
+    void create(@TempDir Path folder) {
+        scheduler = folder.resolve("schedstat");
+        tick = new Tick(scheduler);
+    }
+
+    @Test
+    void comesWithACrowdAndGoesWithIt() throws IOException {
+        assertThat(after(5, 900, 20)).as("with cores to itself").isZero();
+        assertThat(after(5, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
+        assertThat(after(20, 50, 1)).as("once the crowd has gone").isZero();
+    }
+
+    @Test
+    void anIdlePeerHasNoneEvenInACrowd() throws IOException {
+        assertThat(after(5, 50, 400)).isPositive();
+        nowMs += 60_000;
+        assertThat(after(1, 1, 1)).isZero();
+    }
+
+    @Test
+    void thereIsNoneWhereTheSystemDoesNotTell() {
+        assertThat(tick.lengthNs(0)).isZero();
+    }
+
+    private long after(int seconds, long runMsASecond, long queueMsASecond) throws IOException {
+        long lengthNs = -1;
+        for (int second = 0; second < seconds; second++) {
+            nowMs += 1000;
+            ranMs += runMsASecond;
+            queuedMs += queueMsASecond;
+            Files.writeString(scheduler, ranMs * MS + " " + queuedMs * MS + " 7\n");
+            lengthNs = tick.lengthNs(nowMs * MS);
+        }
+        return lengthNs;
+    }
+}

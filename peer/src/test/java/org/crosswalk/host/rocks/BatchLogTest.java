@@ -1,0 +1,246 @@
+package org.crosswalk.host.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.crosswalk.core.store.Store.Write;
+import org.crosswalk.host.process.NativeLibraries;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Closing a store flushes nothing, so it leaves the files as a killed process does. */
+class BatchLogTest {
+    private static final byte[] LATEST = {(byte) 0xff};
+    private static final int SECTOR_BYTES = 512;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void loadLibraries() throws IOException {
+        NativeLibraries.load();
+    }
+
+    @Test
+    void aPowerCutKeepsAPrefixWithAllThatWasSynced() throws IOException {
+        Random random = new Random(3);
+        int kept = 0;
+        int lost = 0;
+        for (int cut = 0; cut < 40; cut++) {
+            int written = kept;
+            int synced;
+            byte[] durable;
+            Path segment;
+            try (RocksStore store = RocksStore.open(folder)) {
+                written = write(store, written, random.nextInt(4), 900);
+                store.sync();
+                synced = written;
+                segment = segments().getLast();
+                durable = Files.readAllBytes(segment);
+                written = write(store, written, random.nextInt(6), 900);
+            }
+            byte[] bytes = Files.readAllBytes(segment);
+            byte[] before = Arrays.copyOf(durable, bytes.length);
+            for (int at = 0; at + SECTOR_BYTES <= bytes.length; at += SECTOR_BYTES) {
+                if (random.nextInt(4) == 0) {
+                    System.arraycopy(before, at, bytes, at, SECTOR_BYTES);
+                }
+            }
+            Files.write(segment, bytes);
+            kept = batchesKept();
+            assertThat(kept).isBetween(synced, written);
+            lost += written - kept;
+        }
+        assertThat(lost).isPositive();
+    }
+
+    @Test
+    void anOlderLogIsNotLaidOverWhatWasFlushedSince(@TempDir Path other) throws IOException {
+        byte[] durable;
+        try (RocksStore store = RocksStore.open(folder)) {
+            write(store, 0, 2, 10);
+            store.sync();
+            durable = Files.readAllBytes(segments().getLast());
+            write(store, 2, 3, 10);
+            store.copyTo(other.resolve("copy"));
+        }
+        Files.write(segments().getLast(), durable);
+        assertThat(batchesKept()).isEqualTo(5);
+    }
+
+    @Test
+    void segmentsGoOnceTheyAreFlushedAndNoSooner() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            write(store, 0, 190, BatchLog.SEGMENT_BYTES / 8);
+        }
+        assertThat(segments()).hasSizeBetween(2, 14);
+        assertThat(batchesKept()).isEqualTo(190);
+        assertThat(segments()).hasSize(1);
+    }
+
+    @Test
+    void aMissingSegmentIsRefusedAndNothingIsTouched() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            write(store, 0, 5, BatchLog.SEGMENT_BYTES / 2);
+            store.sync();
+        }
+        assertThat(segments()).hasSize(3);
+        for (Path segment : segments()) {
+            Path mislaid = Files.move(segment, folder.resolve("mislaid"));
+            assertRefused();
+            Files.move(mislaid, segment);
+        }
+        assertThat(batchesKept()).isEqualTo(5);
+    }
+
+    @Test
+    void laterRecordsShowDamageWhenAPowerCutHasTakenTheMark() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            write(store, 0, 1, 10);
+            store.sync();
+            write(store, 1, 1, 10);
+        }
+        Files.delete(folder.resolve("synced-v2"));
+        for (int offset = 0; offset < 60; offset++) {
+            RocksStoreTest.flipByte(segments().getLast(), offset);
+            assertRefused();
+            RocksStoreTest.flipByte(segments().getLast(), offset);
+        }
+        assertThat(batchesKept()).isEqualTo(2);
+    }
+
+    /** The power cut takes the mark back to what it was before, unless the JVM has recorded a sync of it, after that of the log. */
+    @Test
+    void damageToTheLastSyncedRecordShowsAfterAPowerCut(@TempDir Path other) throws IOException {
+        Path mark = folder.resolve("synced-v2");
+        Path events = other.resolve("syncs.jfr");
+        byte[] before;
+        try (RocksStore store = RocksStore.open(folder);
+                Recording recording = new Recording()) {
+            before = Files.readAllBytes(mark);
+            write(store, 0, 1, 10);
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            store.sync();
+            recording.stop();
+            recording.dump(events);
+        }
+        List<String> synced = RecordingFile.readAllEvents(events).stream()
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> event.getString("path"))
+                .filter(path -> path != null && path.startsWith(folder.toString()))
+                .toList();
+        if (!synced.equals(List.of(segments().getLast().toString(), mark.toString()))) {
+            Files.write(mark, before);
+        }
+        RocksStoreTest.flipByte(segments().getLast(), 30);
+
+        assertRefused();
+    }
+
+    @Test
+    void theLogOfFormat4IsReplayedUnlessItIsDamaged() throws IOException, RocksDBException {
+        try (Options options = new Options().setCreateIfMissing(true);
+                RocksDB db = RocksDB.open(options, folder.toString());
+                SyncMark mark = new SyncMark(folder.resolve("synced-v1"))) {
+            db.put(LATEST, key(0));
+            mark.write(db.getLatestSequenceNumber());
+        }
+        RocksStoreTest.flipByte(folder.resolve("000004.log"), 20);
+        assertRefused();
+        RocksStoreTest.flipByte(folder.resolve("000004.log"), 20);
+        RocksStore.open(folder).close();
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(LATEST)).isEqualTo(key(0));
+        }
+    }
+
+    /** If this fails, the segments need a new name, and the folder a new format. */
+    @Test
+    void theEncodingIsThatOfItsVersion() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(new byte[] {7}, new byte[] {8, 9}), new Write(new byte[] {6}, null)));
+        }
+        assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("batches-v1-1.log")), 0, 57))
+                .isEqualTo("bf93ddb4" + "00000020" + "0000000000000001" + "0000000000000000"
+                        + "000000000000000003000000" + "0100080000000000000001" + "010107020809" + "000106" + "00");
+    }
+
+    /** Batch n puts a key of its own, and n under {@link #LATEST}. Returns the last n. */
+    private static int write(RocksStore store, int last, int count, int bytes) {
+        for (int n = last + 1; n <= last + count; n++) {
+            store.write(
+                    List.of(new Write(key(n), RocksStoreTest.bytes(new Random(n), bytes)), new Write(LATEST, key(n))));
+        }
+        return last + count;
+    }
+
+    /** Fails unless the store holds the first so many batches, whole, and nothing else. */
+    private int batchesKept() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            List<byte[]> keys = new ArrayList<>();
+            store.scan(new byte[0], LATEST, (key, value) -> {
+                keys.add(key);
+                assertThat(key).isEqualTo(key(keys.size()));
+                assertThat(value).isEqualTo(RocksStoreTest.bytes(new Random(keys.size()), value.length));
+                return true;
+            });
+            assertThat(store.get(LATEST)).isEqualTo(keys.isEmpty() ? null : keys.getLast());
+            return keys.size();
+        }
+    }
+
+    private void assertRefused() throws IOException {
+        Map<Path, Integer> before = contents();
+        assertThatThrownBy(() -> RocksStore.open(folder))
+                .hasMessageContaining("lost writes that were synced")
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        problem -> assertThat(problem.isDamage()).isTrue());
+        assertThat(contents()).isEqualTo(before);
+    }
+
+    private Map<Path, Integer> contents() throws IOException {
+        Map<Path, Integer> contents = new TreeMap<>();
+        for (Path file : files("(?!LOG).*")) {
+            contents.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+        }
+        return contents;
+    }
+
+    private List<Path> segments() throws IOException {
+        return files("batches-.*");
+    }
+
+    private List<Path> files(String pattern) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().matches(pattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static byte[] key(int n) {
+        return ByteBuffer.allocate(Integer.BYTES).putInt(n).array();
+    }
+}

@@ -1,0 +1,211 @@
+package org.crosswalk.host.rocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.core.store.Store.Write;
+import org.crosswalk.host.process.NativeLibraries;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void loadLibraries() throws IOException {
+        NativeLibraries.load();
+    }
+
+    @Test
+    void behavesLikeASortedMapAcrossNestedScansAndRestarts() throws IOException {
+        Random random = new Random(1);
+        NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+        // Each opening turns the log into a table file, so later rounds read through several.
+        for (int opening = 0; opening < 6; opening++) {
+            try (RocksStore store = RocksStore.open(folder)) {
+                for (int round = 0; round < 150; round++) {
+                    List<Write> writes = new ArrayList<>();
+                    for (int i = random.nextInt(20); i > 0; i--) {
+                        Write write = new Write(
+                                key(random), random.nextInt(3) == 0 ? null : bytes(random, random.nextInt(600)));
+                        writes.add(write);
+                        model.compute(write.key(), (_, _) -> write.value());
+                    }
+                    store.write(writes);
+                    for (int i = random.nextInt(5); i > 0; i--) {
+                        byte[] key = key(random);
+                        assertThat(store.get(key)).isEqualTo(model.get(key));
+                        compareScan(store, model, random, 2);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void compareScan(Store store, NavigableMap<byte[], byte[]> model, Random random, int nesting) {
+        byte[] from = key(random);
+        byte[] to = random.nextInt(20) == 0 ? Arrays.copyOf(key(random), 700) : key(random);
+        int limit = 1 + random.nextInt(40);
+        List<String> seen = new ArrayList<>();
+        store.scan(from, to, (key, value) -> {
+            seen.add(entry(key, value));
+            if (nesting > 0 && random.nextInt(20) == 0) {
+                compareScan(store, model, random, nesting - 1);
+            }
+            return seen.size() < limit;
+        });
+        assertThat(seen)
+                .isEqualTo(model.tailMap(from).entrySet().stream()
+                        .takeWhile(entry -> Arrays.compareUnsigned(entry.getKey(), to) < 0)
+                        .limit(limit)
+                        .map(entry -> entry(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    @Test
+    void dropsATornTailAndKeepsWhatWasSynced() throws IOException {
+        writeSyncedThenUnsynced();
+        try (RandomAccessFile log = new RandomAccessFile(firstSegment().toFile(), "rw")) {
+            log.setLength(2000);
+        }
+        assertOnlySyncedSurvives();
+    }
+
+    @Test
+    void dropsAnUnsyncedTailThatHasAHole() throws IOException {
+        writeSyncedThenUnsynced();
+        flipByte(firstSegment(), 1500);
+        assertOnlySyncedSurvives();
+    }
+
+    @Test
+    void refusesALogWhoseSyncedPartIsDamaged() throws IOException {
+        writeSyncedThenUnsynced();
+        flipByte(firstSegment(), 500);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("lost writes that were synced");
+        }
+    }
+
+    @Test
+    void leavesADamagedStoreAsItWasSoThatItCanBeMended() throws IOException {
+        writeSyncedThenUnsynced();
+        flipByte(firstSegment(), 500);
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        flipByte(firstSegment(), 500);
+
+        Path current = Files.move(folder.resolve("CURRENT"), folder.resolve("mislaid"));
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        Files.move(current, folder.resolve("CURRENT"));
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get("synced".getBytes(UTF_8))).hasSize(1000);
+            assertThat(store.get("unsynced".getBytes(UTF_8))).hasSize(1000);
+        }
+    }
+
+    @Test
+    void refusesAListOfFilesThatHasLostItsEnd(@TempDir Path other) throws IOException {
+        Path manifest = folder.resolve("MANIFEST-000005");
+        long lengthBefore;
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(new byte[] {1}, new byte[] {1})));
+            lengthBefore = Files.size(manifest);
+            // A copy moves the log into a table file, which the manifest then lists.
+            store.copyTo(other.resolve("copy"));
+            // These fill segments, and so the one with the first write is dropped.
+            store.write(List.of(new Write(new byte[] {2}, new byte[BatchLog.SEGMENT_BYTES])));
+            store.copyTo(other.resolve("second copy"));
+            store.write(List.of(new Write(new byte[] {2}, new byte[BatchLog.SEGMENT_BYTES])));
+            store.sync();
+        }
+        byte[] whole = Files.readAllBytes(manifest);
+        Files.write(manifest, Arrays.copyOf(whole, (int) lengthBefore + 3));
+        assertThatThrownBy(() -> RocksStore.open(folder)).hasMessageContaining("the store is damaged");
+        Files.write(manifest, whole);
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(new byte[] {1})).containsExactly(1);
+        }
+    }
+
+    @Test
+    void neverServesADamagedTableFile() throws IOException {
+        writeSyncedThenUnsynced();
+        RocksStore.open(folder).close();
+        flipByte(fileEndingIn(".sst"), 100);
+        assertThatThrownBy(() -> {
+                    try (RocksStore store = RocksStore.open(folder)) {
+                        store.get("synced".getBytes(UTF_8));
+                    }
+                })
+                .isInstanceOf(StoreException.class)
+                .hasMessageContaining("the store is damaged");
+    }
+
+    private void writeSyncedThenUnsynced() throws IOException {
+        Random random = new Random(2);
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write("synced".getBytes(UTF_8), bytes(random, 1000))));
+            store.sync();
+            store.write(List.of(new Write("unsynced".getBytes(UTF_8), bytes(random, 1000))));
+        }
+    }
+
+    private void assertOnlySyncedSurvives() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get("synced".getBytes(UTF_8))).hasSize(1000);
+            assertThat(store.get("unsynced".getBytes(UTF_8))).isNull();
+        }
+    }
+
+    private Path firstSegment() {
+        return folder.resolve("batches-v1-1.log");
+    }
+
+    private Path fileEndingIn(String suffix) throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    static void flipByte(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 0x55;
+        Files.write(file, bytes);
+    }
+
+    /** Few keys, so that they are written again, and on both sides of the sign bit. */
+    private static byte[] key(Random random) {
+        byte[] key = new byte[1 + random.nextInt(4)];
+        for (int i = 0; i < key.length; i++) {
+            key[i] = (byte) (random.nextInt(6) * 51);
+        }
+        return key;
+    }
+
+    static byte[] bytes(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private static String entry(byte[] key, byte[] value) {
+        return HexFormat.of().formatHex(key) + "=" + Arrays.hashCode(value);
+    }
+}

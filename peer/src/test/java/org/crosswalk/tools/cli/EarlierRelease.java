@@ -1,0 +1,61 @@
+package org.crosswalk.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.crosswalk.host.process.TestNetwork;
+
+/** The files that an earlier release has written, from {@code formats/}. */
+enum EarlierRelease {
+    FORMAT_4("8910e27"),
+    FORMAT_6("d496f29"),
+    FORMAT_7("fc44f179"),
+    FORMAT_8("6bd11ff6"),
+    FORMAT_9("0487a0ad");
+
+    private final String commit;
+
+    EarlierRelease(String commit) {
+        this.commit = commit;
+    }
+
+    /** What {@code make.sh} has entered. */
+    Site unpack(Path folder) throws IOException {
+        return unpack(commit + ".zip", folder);
+    }
+
+    /** What {@code make-edits.sh} has entered. */
+    Site unpackEdits(Path folder) throws IOException {
+        return unpack(commit + "-edits.zip", folder);
+    }
+
+    /** What {@code make-deletes.sh} has entered, for format 4 alone. */
+    Site unpackDeletes(Path folder) throws IOException {
+        return unpack(commit + "-deletes.zip", folder);
+    }
+
+    /** Gives the peers free ports. */
+    private static Site unpack(String name, Path folder) throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path path = folder.resolve(entry.getName());
+                if (entry.isDirectory()) {
+                    Files.createDirectories(path);
+                } else {
+                    Files.copy(zip, path);
+                }
+                if (path.endsWith("peer.toml")) {
+                    Files.writeString(
+                            path,
+                            Pattern.compile(":\\d{5}")
+                                    .matcher(Files.readString(path))
+                                    .replaceAll(_ -> ":" + TestNetwork.freePort()));
+                }
+            }
+        }
+        return new Site(folder.resolve("network"), folder.resolve("data"));
+    }
+}

@@ -1,0 +1,103 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.crosswalk.host.process.TestNetwork;
+
+/** A real PostgreSQL on the loopback address. Its superuser is trusted, and every other role needs a password. */
+final class Postgres implements AutoCloseable {
+    /** PostgreSQL refuses to run as root. */
+    private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+
+    final int port = TestNetwork.freePort();
+
+    private final Path programs;
+    private final Path data;
+
+    /** @param folder an empty one, whose parents every user may pass through */
+    Postgres(Path folder) throws IOException, InterruptedException {
+        Optional<Path> found = findPrograms();
+        assumeTrue(found.isPresent() || System.getenv("CI") != null, "PostgreSQL is not installed");
+        programs = found.orElseThrow(() -> new AssertionError("CI needs PostgreSQL"))
+                .resolve("initdb")
+                .toRealPath()
+                .resolveSibling(".");
+        data = folder.resolve("data");
+        if (IS_ROOT) {
+            Files.setOwner(
+                    folder,
+                    folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+        }
+        server("initdb", "-U", "admin", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync");
+        Files.writeString(
+                data.resolve("pg_hba.conf"),
+                "host all admin 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n");
+        String settings = "-h 127.0.0.1 -p " + port + " -c unix_socket_directories= -c fsync=off";
+        server(
+                "pg_ctl",
+                "start",
+                "-w",
+                "-o",
+                settings,
+                "-l",
+                folder.resolve("log").toString());
+    }
+
+    /** Debian keeps them off the path. */
+    private static Optional<Path> findPrograms() {
+        File[] versions = new File("/usr/lib/postgresql").listFiles();
+        return Stream.concat(
+                        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                                .map(Path::of),
+                        Stream.ofNullable(versions)
+                                .flatMap(Stream::of)
+                                .map(version -> version.toPath().resolve("bin")))
+                .filter(folder -> Files.isExecutable(folder.resolve("initdb")))
+                .findFirst();
+    }
+
+    String url(String user) {
+        return "postgresql://" + user + "@127.0.0.1:" + port + "/postgres";
+    }
+
+    /** Runs psql or pg_dump, and gives what it prints. */
+    String client(String program, String... arguments) throws IOException, InterruptedException {
+        return run(List.of(programs.resolve(program).toString(), "-d", url("admin")), arguments);
+    }
+
+    private void server(String program, String... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(
+                IS_ROOT ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups") : List.of());
+        command.addAll(List.of(programs.resolve(program).toString(), "-D", data.toString()));
+        run(command, arguments);
+    }
+
+    private static String run(List<String> command, String... arguments) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Stream.concat(command.stream(), Stream.of(arguments)).toList())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            server("pg_ctl", "stop", "-w", "-m", "immediate");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
