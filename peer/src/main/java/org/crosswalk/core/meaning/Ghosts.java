@@ -101,13 +101,13 @@ final class Ghosts {
         return speaker.lapses.isRecalling() && isWithdrawn(now, match, target) ? null : match.seenAs(rows);
     }
 
-    /** Whether a filter rejects it now, for a value that has not come from the target. So a mark that is a draft again leaves home. */
+    /** Whether a filter rejects it now, and neither the old value nor the new has come from the target. So a mark that is a draft again leaves home. */
     private static boolean isWithdrawn(Tables now, Match match, Target target) {
         Image[] rows = match.rows().clone();
         for (Spot spot : target.tested) {
             if (now.current(rows[spot.atom()]) instanceof Image current
                     && current.life().isLive()
-                    && !current.winner(spot.column()).route().touches(target.table)) {
+                    && Stream.of(match.rows()[spot.atom()], current).noneMatch(row -> row.winner(spot.column()).route().touches(target.table))) {
                 rows[spot.atom()] = rows[spot.atom()].withCellsOf(current, new int[] {spot.column()});
             }
         }
