@@ -82,6 +82,7 @@ final class Announcements {
         return speaker.memory.stream()
                 .anyMatch(given -> given.peer() == one.peer()
                         && given.head() == Plan.SCOUT
+                        && given.row().equals(Binding.keyOf(one.placeholder()))
                         && Plan.valuesOf(given.claim()).contains(meant));
     }
 }

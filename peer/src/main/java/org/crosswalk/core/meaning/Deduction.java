@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.program.Atoms;
 import org.crosswalk.core.program.Spot;
-import org.crosswalk.value.Expression.Variable;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -40,7 +40,9 @@ final class Deduction {
                 match,
                 match.rows()[target.anchor].witnesses().getFirst(),
                 null));
-        int depth = 0; int depthOfRow = 0; Tau stamp = Tau.NONE;
+        int depth = 0;
+        int depthOfRow = 0;
+        Tau stamp = Tau.NONE;
         Taint taint = Taint.NONE;
         for (int atom = 0; atom < match.rows().length; atom++) {
             Image row = match.rows()[atom];
@@ -49,10 +51,13 @@ final class Deduction {
             taint = taint.with(row.support().support().taint());
             for (int column : target.rule.valuesRead(atom)) {
                 int ofValue = depthOfValue(row, column);
-depth = Math.max(depth, ofValue);
-depthOfRow = ofValue <= depthOfRow || isOnlyCarried(target, new Spot(atom, column)) ? depthOfRow : ofValue;
-taint = taint.with(row.winner(column).taint()); } }
-depth = Math.max(depth, depthOfRow);
+                depth = Math.max(depth, ofValue);
+                depthOfRow =
+                        ofValue <= depthOfRow || isOnlyCarried(target, new Spot(atom, column)) ? depthOfRow : ofValue;
+                taint = taint.with(row.winner(column).taint());
+            }
+        }
+        depth = Math.max(depth, depthOfRow);
         if (depth >= MOST_DEPTH || translation.terms().inventsFromItsLike()) {
             speaker.stop(target.rule);
             return;
@@ -102,17 +107,25 @@ depth = Math.max(depth, depthOfRow);
                 claim);
         speaker.observer.gives(given, target, match.rows());
         speaker.deduce(given);
-if (depthOfRow < depth) {
-// A correction of this row may come round as one of its values. The row must not rest on that.
-Claim bare = new Claim(Tau.NONE, exists, List.of(), Tau.NONE, depthOfRow + 1, Claim.DEDUCED, stamp, new Cell[0]);
-speaker.deduce(new Given(target.peer, target.id, given.row(), given.subject(), 0, 0, bare));
-} }
+        if (depthOfRow < depth) {
+            // A correction of this row may come round as one of its values. The row must not rest on that.
+            Claim bare =
+                    new Claim(Tau.NONE, exists, List.of(), Tau.NONE, depthOfRow + 1, Claim.DEDUCED, stamp, new Cell[0]);
+            speaker.deduce(new Given(target.peer, target.id, given.row(), given.subject(), 0, 0, bare));
+        }
+    }
 
-/** Whether the head would give the same row whatever this cell held. */
-private static boolean isOnlyCarried(Target target, Spot spot) {
-return Atoms.term(target.rule.body.get(spot.atom()), spot.column()) instanceof Variable(int slot) && !target.key.contains(slot) && !target.tested.contains(spot)
-&& target.rule.body.stream().flatMap(atom -> atom.terms().stream()).filter(term -> term.value().slots().contains(slot)).count() == 1;
-}
+    /** Whether the head would give the same row whatever this cell held. */
+    private static boolean isOnlyCarried(Target target, Spot spot) {
+        return Atoms.term(target.rule.body.get(spot.atom()), spot.column()) instanceof Variable(int slot)
+                && !target.key.contains(slot)
+                && !target.tested.contains(spot)
+                && target.rule.body.stream()
+                                .flatMap(atom -> atom.terms().stream())
+                                .filter(term -> term.value().slots().contains(slot))
+                                .count()
+                        == 1;
+    }
 
     /**
      * Each row once for each way in which its supports spell it, with that support first. So when a key makes two placeholders one,

@@ -107,7 +107,8 @@ final class Ghosts {
         for (Spot spot : target.tested) {
             if (now.current(rows[spot.atom()]) instanceof Image current
                     && current.life().isLive()
-                    && Stream.of(match.rows()[spot.atom()], current).noneMatch(row -> row.winner(spot.column()).route().touches(target.table))) {
+                    && Stream.of(match.rows()[spot.atom()], current)
+                            .noneMatch(row -> row.winner(spot.column()).route().touches(target.table))) {
                 rows[spot.atom()] = rows[spot.atom()].withCellsOf(current, new int[] {spot.column()});
             }
         }

@@ -170,18 +170,28 @@ public final class Tables {
                         && rel.isListedByBirth(old)
                         && alike >= most) {
                     best = alike > most ? new Image.Piece(key, old) : null;
-                    most = alike; } } } return best != null && rel.key.length > 1 && hasNearerHeir(rel, best, most) ? null : best; }
+                    most = alike;
+                }
+            }
+        }
+        return best != null && rel.key.length > 1 && hasNearerHeir(rel, best, most) ? null : best;
+    }
 
-/** So a note on the June sitting does not also enter the August one, when their student gets a new number. */
-private boolean hasNearerHeir(Rel rel, Image.Piece ghost, long alike) {
-Life old = ghost.life();
-return world.find(rel.byBirth, List.of(Rel.entryOfBirth(old.birth))).stream().filter(key -> !key.equals(ghost.key()) && alike(key, ghost.key()) > alike)
-.flatMap(key -> world.state(rel, key).lives(rel).stream()).anyMatch(heir -> heir.birth.equals(old.birth) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
-}
+    /** So a note on the June sitting does not also enter the August one, when their student gets a new number. */
+    private boolean hasNearerHeir(Rel rel, Image.Piece ghost, long alike) {
+        Life old = ghost.life();
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(old.birth))).stream()
+                .filter(key -> !key.equals(ghost.key()) && alike(key, ghost.key()) > alike)
+                .flatMap(key -> world.state(rel, key).lives(rel).stream())
+                .anyMatch(heir ->
+                        heir.birth.equals(old.birth) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
+    }
 
-private static long alike(List<Value> key, List<Value> other) {
-return IntStream.range(0, key.size()).filter(i -> key.get(i).equals(other.get(i))).count();
-}
+    private static long alike(List<Value> key, List<Value> other) {
+        return IntStream.range(0, key.size())
+                .filter(i -> key.get(i).equals(other.get(i)))
+                .count();
+    }
 
     /** The rows that have had this key, the latest first. */
     public List<Image.Piece> ghosts(Rel rel, List<Value> key) {
