@@ -1,14 +1,13 @@
 package org.crosswalk;
 
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 
@@ -17,23 +16,7 @@ class ArchitectureTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .importUrl(Tau.class.getProtectionDomain().getCodeSource().getLocation());
 
-    private static final String[] CORE = Stream.of(
-                    "value",
-                    "network",
-                    "protocol",
-                    "store",
-                    "plan",
-                    "request",
-                    "log",
-                    "exchange",
-                    "completion",
-                    "admission",
-                    "upgrade",
-                    "recovery",
-                    "engine",
-                    "core")
-            .map(name -> "org.crosswalk." + name + "..")
-            .toArray(String[]::new);
+    private static final String[] CORE = {"org.crosswalk.model..", "org.crosswalk.core.."};
 
     private static final String OUTSIDE_WORLD = String.join(
             "|",
@@ -60,16 +43,24 @@ class ArchitectureTest {
     }
 
     @Test
-    void theCoreKnowsOnlyItself() {
-        classes()
-                .that()
-                .resideInAnyPackage(CORE)
-                .should()
-                .onlyDependOnClassesThat(DescribedPredicate.describe(
-                        "are in the core, or are no part of Crosswalk",
-                        type -> !type.getName().startsWith("org.crosswalk.")
-                                || Stream.of(CORE)
-                                        .anyMatch(core -> type.getName().startsWith(core.replace("..", ".")))))
+    void eachLayerKnowsOnlyThoseBelowIt() {
+        layeredArchitecture()
+                .consideringAllDependencies()
+                .layer("model")
+                .definedBy("org.crosswalk.model..")
+                .layer("core")
+                .definedBy("org.crosswalk.core..")
+                .layer("host")
+                .definedBy("org.crosswalk.host..")
+                .layer("tools")
+                .definedBy("org.crosswalk.tools..")
+                .whereLayer("tools")
+                .mayNotBeAccessedByAnyLayer()
+                .whereLayer("host")
+                .mayOnlyBeAccessedByLayers("tools")
+                .whereLayer("core")
+                .mayOnlyBeAccessedByLayers("host", "tools")
+                .ensureAllClassesAreContainedInArchitecture()
                 .check(PRODUCT);
     }
 

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.core.store.Space;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;

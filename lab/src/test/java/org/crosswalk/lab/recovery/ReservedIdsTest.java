@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
-import org.crosswalk.core.store.Space;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 

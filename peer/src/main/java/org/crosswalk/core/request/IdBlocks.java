@@ -5,9 +5,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.core.store.Space;
 import org.crosswalk.model.value.Value;
 
 /**

@@ -111,7 +111,7 @@ public final class Batch {
         if (known != null) {
             return known;
         }
-        byte[] stored = store.get(Space.COUNTER.key().text(name).toBytes());
+        byte[] stored = store.get(counterKey(name).toBytes());
         long value = stored == null ? 0 : new Decoder(stored).number();
         counters.put(name, value);
         return value;
@@ -124,11 +124,15 @@ public final class Batch {
 
     /** Taus and counters share their names. */
     public Tau tau(String name) {
-        return get(Space.COUNTER.key().text(name)) instanceof byte[] stored ? new Decoder(stored).tau() : Tau.NONE;
+        return get(counterKey(name)) instanceof byte[] stored ? new Decoder(stored).tau() : Tau.NONE;
+    }
+
+    private static Encoder counterKey(String name) {
+        return new Encoder().octet('c').text(name);
     }
 
     public void setTau(String name, Tau tau) {
-        put(Space.COUNTER.key().text(name), new Encoder().tau(tau));
+        put(counterKey(name), new Encoder().tau(tau));
     }
 
     public void setCounter(String name, long value) {
@@ -205,9 +209,7 @@ public final class Batch {
     }
 
     public void commit() {
-        changedCounters
-                .keySet()
-                .forEach(name -> put(Space.COUNTER.key().text(name), new Encoder().number(counter(name))));
+        changedCounters.keySet().forEach(name -> put(counterKey(name), new Encoder().number(counter(name))));
         changedCounters.clear();
         if (!writes.isEmpty()) {
             List<Store.Write> all = new ArrayList<>(writes.size());

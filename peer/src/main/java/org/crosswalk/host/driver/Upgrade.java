@@ -16,12 +16,12 @@ import org.crosswalk.core.store.Store;
 import org.crosswalk.core.upgrade.Conversion;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.rocks.DataFolder;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.tools.sheet.SheetWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The two ends of an upgrade, in a data folder whose store no engine is using. */

@@ -16,13 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.tools.sheet.SheetWriter;
 
 /** {@code GET /v1/export}. The table is first written to a file, so that a slow client keeps no snapshot open. */
 final class ExportEndpoint implements ApiRoute.Endpoint {

@@ -22,6 +22,7 @@ import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.driver.UnavailableException;
 import org.crosswalk.host.rocks.DataFolder;
 import org.crosswalk.host.rocks.RocksStore;
@@ -30,7 +31,6 @@ import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.tools.sheet.SheetWriter;
 
 /** Reads the rows out of a data folder whose keys are lost, by running a copy of it alone under throw-away keys. */
 public final class Salvage {

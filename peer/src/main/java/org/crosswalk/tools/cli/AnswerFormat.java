@@ -8,11 +8,11 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.host.client.Answer;
+import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
-import org.crosswalk.tools.sheet.SheetWriter;
 
 /** The ways in which {@code crosswalk sql} prints an answer. */
 enum AnswerFormat {

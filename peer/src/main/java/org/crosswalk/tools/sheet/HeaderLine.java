@@ -1,19 +1,21 @@
 package org.crosswalk.tools.sheet;
 
+import static org.crosswalk.host.csv.HeaderLookalikes.plain;
+
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.IOUtils;
+import org.crosswalk.host.csv.Guard;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -32,7 +34,6 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
     private static final int MAX_TITLE_LINES = 50;
     private static final int MAX_HEADER_LINES = 20;
     private static final int LOOK_AHEAD_CHARS = 1 << 16;
-    private static final Pattern GAPS = Pattern.compile("[\\h\\v_\\-\\uFEFF]+");
     private static final List<CSVFormat> FORMATS = List.of(format(','), format(';'), format('\t'), format('|'));
 
     /** Leaves the reader at the line after it. */
@@ -206,11 +207,6 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
                     plain(heading), exact >= 0 ? exact : loosely.getOrDefault(plain(heading), UNNAMED)));
         }
         return columns;
-    }
-
-    /** "Student ID" and "StudentId" both name {@code student_id}. */
-    static String plain(String heading) {
-        return GAPS.matcher(heading).replaceAll("").toLowerCase(Locale.ROOT);
     }
 
     /** None, unless the text is exactly one row. */

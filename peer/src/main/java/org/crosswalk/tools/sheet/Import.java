@@ -11,6 +11,7 @@ import org.crosswalk.core.request.Expectations;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.client.UnknownOutcomeException;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Type;

@@ -9,6 +9,9 @@ import java.util.List;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.crosswalk.host.csv.Guard;
+import org.crosswalk.host.csv.HeaderLookalikes;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.model.network.Table;
 import org.jspecify.annotations.Nullable;
 

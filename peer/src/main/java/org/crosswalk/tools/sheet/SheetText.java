@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyReader;
+import org.crosswalk.host.csv.SheetException;
 
 /** The characters of a file. It lets no row grow without end, as one with an unclosed quote would. */
 final class SheetText extends ProxyReader {

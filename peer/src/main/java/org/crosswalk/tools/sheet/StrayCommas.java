@@ -3,6 +3,8 @@ package org.crosswalk.tools.sheet;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import org.crosswalk.host.csv.Guard;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.tools.sheet.SheetOptions.DecimalMark;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;

@@ -1,4 +1,4 @@
-package org.crosswalk.tools.sheet;
+package org.crosswalk.host.csv;
 
 import java.util.regex.Pattern;
 import org.crosswalk.model.value.Value;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A spreadsheet that splits at semicolons or tabs does not heed our quotes, and starts a cell after each of those and
  * after a line break. So an apostrophe also goes there, if a formula follows.
  */
-final class Guard {
+public final class Guard {
     private static final String PLACEHOLDER = "?placeholder:";
 
     /** What starts a formula, after anything that a spreadsheet may strip or skip, and after apostrophes. */
@@ -35,11 +35,11 @@ final class Guard {
     private Guard() {}
 
     /** Whether a cell that is not guarded has lost its digits. */
-    static boolean isShortened(String cell) {
+    public static boolean isShortened(String cell) {
         return SHORTENED.matcher(trim(cell)).matches();
     }
 
-    static String write(Value value) {
+    public static String write(Value value) {
         return switch (value) {
             case Value.Null _ -> "";
             case Value.Placeholder unknown -> PLACEHOLDER + Values.hex(unknown);
@@ -50,7 +50,7 @@ final class Guard {
     }
 
     /** NULL, a placeholder, or the text that the cell stands for. */
-    static Value read(String written, @Nullable String nullText) {
+    public static Value read(String written, @Nullable String nullText) {
         String cell = INNER_GUARD.matcher(written).replaceAll("$1");
         if (cell.startsWith("'") && needsApostrophe(cell)) {
             return new Value.Text(cell.substring(1));
@@ -67,7 +67,7 @@ final class Guard {
     }
 
     /** Unlike {@link String#strip}, this takes off no-break spaces too, and the unseen marks that copying leaves. */
-    static String trim(String text) {
+    public static String trim(String text) {
         int start = 0;
         int end = text.length();
         while (start < end && isSpace(text.charAt(start))) {

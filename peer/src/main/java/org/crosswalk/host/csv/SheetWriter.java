@@ -1,4 +1,4 @@
-package org.crosswalk.tools.sheet;
+package org.crosswalk.host.csv;
 
 import java.io.IOException;
 import java.util.List;

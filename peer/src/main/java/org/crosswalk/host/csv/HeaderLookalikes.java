@@ -1,27 +1,36 @@
-package org.crosswalk.tools.sheet;
+package org.crosswalk.host.csv;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Rows whose cells are the headings, in any order and spelling. An import cannot tell one from the header of a second file,
  * so an export puts an apostrophe before its first text.
  */
-final class HeaderLookalikes {
+public final class HeaderLookalikes {
+    private static final Pattern GAPS = Pattern.compile("[\\h\\v_\\-\\uFEFF]+");
+
     private final List<String> names;
 
-    HeaderLookalikes(List<String> headings) {
+    public HeaderLookalikes(List<String> headings) {
         names = names(headings).sorted().toList();
     }
 
-    List<String> write(List<String> cells) {
+    /** "Student ID" and "StudentId" both name {@code student_id}. */
+    public static String plain(String heading) {
+        return GAPS.matcher(heading).replaceAll("").toLowerCase(Locale.ROOT);
+    }
+
+    public List<String> write(List<String> cells) {
         return isLike(cells) ? withFirst(cells, "'" + cells.get(first(cells))) : cells;
     }
 
-    List<String> read(List<String> cells, long line) {
+    public List<String> read(List<String> cells, long line) {
         if (!isLike(cells)) {
             return cells;
         }
@@ -44,7 +53,7 @@ final class HeaderLookalikes {
     /** Apostrophes at the start are looked past, so that a row which only looks guarded is guarded itself. */
     private static Stream<String> names(List<String> cells) {
         return cells.stream()
-                .map(cell -> HeaderLine.plain(CharMatcher.is('\'').trimLeadingFrom(cell)))
+                .map(cell -> plain(CharMatcher.is('\'').trimLeadingFrom(cell)))
                 .filter(name -> !name.isEmpty());
     }
 
