@@ -35,6 +35,12 @@ The campus keeps its laptops disconnected until it is ready, also those that are
 
 I expected to need each stand-in's true birth, which the old row has only as a hash. It does not: an edit whose birth is gone already goes to the row of its time.
 
+## A campus that is not upgraded
+Retiring it lets the others go on, and with `--keep-rows` its neighbours log their stand-ins for it.
+
+I also tried stand-ins for what a campus had *passed on*, which would have let upgraded neighbours exchange beside an old one. On the example's ring, north's grades 3 and 6 both became 5:
+west's stand-ins had no route, so their letters came home as new values. The old store has routes of mappings, and not of columns. So only what a neighbour entered itself gets a stand-in, and the wait stays.
+
 ## Smaller decisions
 - **Old transactions count as sealed.** They have no waves, and travel only in repairs. Were they open until their origin's repair ends, every peer would keep all of history in the heap.
 - **Deposits stay in the old cipher.** Their keeper cannot open them. The origin tries that cipher on what comes back, and translates before it replays. So a lost disk, a backup and a store that was recovering are one case.
@@ -57,3 +63,6 @@ I expected to need each stand-in's true birth, which the old row has only as a h
 ## Results
 `crosswalk-lab week` of 0487a0a loaded 24 peers with 60,000 rows, on four cores of a busy machine. It then sent 50 edits a second for 130 s, while the peers were upgraded one by one in a random order, which took 200 s.
 No edit was refused. The upgrades ended 38 to 65 s after the last peer's start, and the workload's model found **0 differences in 88,026 rows**. That is one run.
+
+Twelve peers with 500,000 rows, 92,000 at the largest, were upgraded at once without their laptop, on the same cores and with heaps of 256 MiB. All answered after 29 s, and were done 52 s later.
+**No row was listed as changed**, and once the laptop had followed the model found 0 differences. That is one run too. 300 peers were not tried.

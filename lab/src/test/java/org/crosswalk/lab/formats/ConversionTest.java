@@ -25,13 +25,17 @@ import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The data folders that earlier releases wrote, upgraded in virtual time. {@code make-edits.sh} tells what was entered. */
 class ConversionTest {
@@ -208,6 +212,61 @@ class ConversionTest {
         connectAll(cluster);
         undo(cluster, latest);
         assertThat(rows(cluster.hosts())).containsExactlyInAnyOrderElementsOf(latest.notedRows("after"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "west|north.exam[4, 'LAW2', 10]",
+                "south|north.exam[5, 'ART1', 8]",
+                "laptop|north.exam[3, 'LAW2', 7]",
+                "north|south.exam[2, 501, 60, 'Law']",
+                "north|south.topic['Trusts', 6]"
+            })
+    void aPeerThatIsRetiredWithItsRowsLeavesThoseThatItEnteredAlsoAfterALostDisk(String retired, String entered)
+            throws IOException {
+        Cluster cluster = latest.converted(0);
+        List<Host> campuses = retireWithItsRows(retired, cluster);
+        assertThat(campuses).noneMatch(host -> Picture.isIn(host.disk()));
+        assertThat(rows(campuses)).contains(entered);
+
+        // North's recovery needs its laptop.
+        if (!retired.equals("laptop")) {
+            cluster.host("laptop").redefine(campuses.getFirst().network());
+            cluster.host("laptop").start();
+            cluster.host("laptop").setOffline(false);
+            cluster.runUntilQuiet();
+        }
+        List<String> kept = rows(campuses);
+        for (Host campus : campuses) {
+            campus.wipe();
+            campus.start();
+            cluster.runUntilQuiet();
+        }
+        assertThat(rows(campuses)).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    /** South has regraded this exam, and that has come home through west. */
+    @Test
+    @ExpectedToFail("an upgrade has stand-ins only for what a neighbour has entered itself")
+    void itAlsoLeavesWhatItHadPassedOn() throws IOException {
+        assertThat(rows(retireWithItsRows("west", latest.converted(0)))).contains("north.exam[1, 'ART1', 10]");
+    }
+
+    /** Returns the other campuses, which alone are started. */
+    private static List<Host> retireWithItsRows(String retired, Cluster cluster) {
+        Network kept = without(retired, latest.definition())
+                .after(latest.definition(), Edition.stampAfter(Tau.FIRST_NEW_CLOCK), true);
+        List<Host> campuses = Stream.of("north", "south", "west")
+                .filter(campus -> !campus.equals(retired))
+                .map(cluster::host)
+                .toList();
+        campuses.forEach(host -> host.redefine(kept));
+        campuses.forEach(Host::start);
+        cluster.runUntilQuiet();
+        return campuses;
     }
 
     @Test

@@ -194,6 +194,11 @@ public final class Link implements Neighbour {
 
     /** Names it in the events that it brings, whichever of its lives has sent them. */
     public int eventFeed() {
+        return eventFeed(index);
+    }
+
+    /** That of the link to a peer's neighbour of this place, in the order in which it met them. */
+    public static int eventFeed(int index) {
         return 2 + index;
     }
 

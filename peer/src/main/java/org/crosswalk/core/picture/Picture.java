@@ -2,20 +2,14 @@ package org.crosswalk.core.picture;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Numbers;
-import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Chunks;
-import org.crosswalk.core.store.Decoder;
-import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
@@ -26,17 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored picture, as the conversion makes it and as the repair reads it. */
 public final class Picture {
-    private static final int STAND_INS_AT_ONCE = 500;
-
     private final Plan plan;
     private final Batch batch;
     private final PictureState state;
-    private long standIns;
+    private final StandInEdits standIns;
 
     private Picture(Plan plan, Batch batch, PictureState state) {
         this.plan = plan;
         this.batch = batch;
         this.state = state;
+        standIns = new StandInEdits(plan, batch);
     }
 
     /** An empty one. It is stored by {@link #finish}. */
@@ -107,10 +100,8 @@ public final class Picture {
         state.holds++;
     }
 
-    /** An edit that does here what a laptop's transaction of this clock had done. */
-    public void addStandIn(String laptop, long clock, RowEdit edit) {
-        batch.put(
-                PictureSpace.STAND_IN.key().text(laptop).fixed64(clock).fixed64(standIns++), edit.write(new Encoder()));
+    public StandInEdits standIns() {
+        return standIns;
     }
 
     /** Stores it, with the number of the earlier release's transactions that no other peer has. */
@@ -135,32 +126,5 @@ public final class Picture {
             LogWriter.putIfAbsent(batch, typed.stamp(plan), typed.changes(plan), typed.memo());
             batch.commit();
         }
-    }
-
-    /** Page by page, each change with the stamp of a laptop whose rows still count. An empty page is the last. */
-    public Supplier<List<Change>> standIns() {
-        return new Supplier<>() {
-            private Encoder next = PictureSpace.STAND_IN.key();
-            private Tau stamp = Tau.NONE;
-            private int place;
-
-            @Override
-            public List<Change> get() {
-                List<Change> page = new ArrayList<>();
-                batch.scan(PictureSpace.STAND_IN.key(), next, (key, record) -> {
-                    Decoder in = new Decoder(key, PictureSpace.STAND_IN.key().size());
-                    int laptop = plan.peer(in.text());
-                    Tau of = Tau.stamp(in.fixed64(), laptop);
-                    place = of.equals(stamp) ? place + 1 : 0;
-                    stamp = of;
-                    next = new Encoder().raw(key).octet(0);
-                    if (laptop >= 0 && plan.atlas.numbers.fate(laptop) != Fate.DROPPED) {
-                        page.add(RowEdit.read(new Decoder(record)).asChange(plan, stamp, place));
-                    }
-                    return page.size() < STAND_INS_AT_ONCE;
-                });
-                return page;
-            }
-        };
     }
 }

@@ -16,7 +16,7 @@ public interface Legacy {
     /** Adds to the log what the earlier release had logged, once the neighbours have given back what they kept. */
     default void completeLog() {}
 
-    /** Page by page, what counts as said by the earlier lives of this peer's laptops, with their stamps. An empty page is the last. */
+    /** Page by page, what counts as said by the earlier lives of this peer's laptops. An empty page is the last. */
     default Supplier<List<Change>> standIns() {
         return List::of;
     }

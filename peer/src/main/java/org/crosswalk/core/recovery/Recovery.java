@@ -306,8 +306,6 @@ public final class Recovery {
         if (changes.isEmpty()) {
             return Phase.REPLAYING;
         }
-        changes.forEach(change ->
-                change.at(change.rel, delivery.link(change.tau.origin()).eventFeed(), change.edit));
         worker.replay(changes);
         return Phase.STANDING_IN;
     }

@@ -57,13 +57,14 @@ public final class Engines {
         @Override
         public void completeLog() {
             new OldLog(plan, batch).translateMissing();
+            picture.ifPresent(any -> any.standIns().logThoseOfRetiredPeers());
             picture.ifPresentOrElse(Picture::logTyped, () -> Chunks.clear(batch, Space.OLD_PAGE.key()));
         }
 
         @Override
         public Supplier<List<Change>> standIns() {
             return picture.filter(Picture::standsInForLaptops)
-                    .map(Picture::standIns)
+                    .map(whole -> whole.standIns().ofLaptops())
                     .orElse(List::of);
         }
     }

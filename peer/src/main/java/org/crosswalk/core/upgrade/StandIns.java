@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,42 +17,78 @@ import org.crosswalk.core.picture.RowEdit;
 import org.crosswalk.core.upgrade.StoredRow.Fact;
 import org.crosswalk.core.upgrade.StoredRow.Kind;
 import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds in a campus's old rows what its laptops had given, so that no upgrade waits for one. It is entered as edits with the laptop's stamps,
- * which count as what the laptop's earlier life has said. So the laptop's own repair takes them back, and brings the originals.
+ * Finds in the old rows what each neighbour had entered, as edits with its stamps. They count as what that neighbour's earlier life has
+ * said, if the repair does without it. So its own repair takes them back, and brings the originals.
+ *
+ * <p>What it has only passed on gets none. A stand-in has no route, so its echo could replace the value that it came from.
  */
 final class StandIns {
     private final Picture picture;
-    /** By their old ids. */
-    private final Map<Integer, String> laptops;
+    private final List<String> laptops;
+    // By old ids: the peers, and the source of each mapping to this one.
+    private final Map<Integer, String> peers;
+    private final Map<Integer, String> senders = new HashMap<>();
 
     StandIns(Plan plan, Picture picture) {
         this.picture = picture;
-        laptops = Maps.uniqueIndex(Picture.laptopsOf(plan), OldIds::ofPeer);
+        laptops = Picture.laptopsOf(plan);
+        peers = Maps.uniqueIndex(plan.peers, OldIds::ofPeer);
+        for (Mapping mapping : plan.network.editions().getFirst().mappings()) {
+            if (plan.peer(mapping.target()) == plan.self && plan.peer(mapping.source()) != plan.self) {
+                senders.put(OldIds.ofMapping(mapping), mapping.source());
+            }
+        }
     }
 
     void add(Table table, List<Value> key, StoredRow row) {
-        Map<OldStamp, List<Fact>> byTransaction = row.facts().stream()
-                .filter(fact -> laptops.containsKey(fact.source().origin())
-                        && fact.source().clock() > 1)
-                .collect(Collectors.groupingBy(Fact::source, LinkedHashMap::new, Collectors.toList()));
-        byTransaction.forEach((stamp, facts) -> edits(table, key, row, stamp, facts)
-                .forEach(edit -> picture.addStandIn(requireNonNull(laptops.get(stamp.origin())), stamp.clock(), edit)));
+        List<Fact> given = row.facts().stream().filter(this::isFromItsAuthor).toList();
+        given.stream()
+                .collect(Collectors.groupingBy(fact -> date(fact, given), LinkedHashMap::new, Collectors.toList()))
+                .forEach((stamp, facts) -> edits(table, key, row, stamp, facts).forEach(edit -> add(stamp, edit)));
     }
 
     void addFill(Value placeholder, Fact fill) {
-        if (laptops.get(fill.source().origin()) instanceof String laptop
-                && picture.isFilledIn(placeholder, fill.value())) {
-            long clock = fill.source().clock();
-            picture.addStandIn(
-                    laptop,
-                    clock,
-                    new RowEdit(RowEdit.Kind.FILL, "", List.of(placeholder), Map.of(0, fill.value()), clock - 2));
+        if (isFromItsAuthor(fill) && picture.isFilledIn(placeholder, fill.value())) {
+            long seenClock = fill.source().clock() - 2;
+            add(
+                    fill.source(),
+                    new RowEdit(RowEdit.Kind.FILL, "", List.of(placeholder), Map.of(0, fill.value()), seenClock));
         }
+    }
+
+    private void add(OldStamp stamp, RowEdit edit) {
+        picture.standIns().add(requireNonNull(peers.get(stamp.origin())), stamp.clock(), edit);
+    }
+
+    private boolean isFromItsAuthor(Fact fact) {
+        return fact.source().clock() > 1
+                && peers.get(fact.source().origin()) instanceof String author
+                && (laptops.contains(author) || author.equals(senders.get(fact.mapping())));
+    }
+
+    /** A joined value may be older than its row, and then comes with that. A row that was deleted here is as old as what brought it back. */
+    private static OldStamp date(Fact fact, List<Fact> given) {
+        Fact first = given.stream()
+                .filter(other -> other.isInsert()
+                        && other.source().origin() == fact.source().origin())
+                .min(Comparator.comparingLong(Fact::clock))
+                .orElse(null);
+        if (first == null || fact.kind() != Kind.VALUE) {
+            return fact.source();
+        }
+        boolean hasReturned = given.stream()
+                .anyMatch(other -> other.column() == OldEntry.EXISTS
+                        && !other.isLiving()
+                        && other.source().equals(first.source()));
+        long since = hasReturned ? first.clock() : first.source().clock();
+        return new OldStamp(
+                Math.max(since, fact.source().clock()), fact.source().origin());
     }
 
     /** What has lost is left out, so the rest may replace all that came before it. */

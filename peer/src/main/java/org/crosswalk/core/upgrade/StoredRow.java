@@ -34,11 +34,11 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
      *
      * @param source the transaction that entered it
      * @param clock of the last transaction that it needed
-     * @param isLocal whether it has come through no mapping
+     * @param mapping the old id of the last mapping that it came through, or 0
      */
-    record Fact(int column, Value value, Kind kind, OldStamp source, long clock, boolean isLocal, boolean isLiving) {
+    record Fact(int column, Value value, Kind kind, OldStamp source, long clock, int mapping, boolean isLiving) {
         Fact ended() {
-            return new Fact(column, value, kind, source, clock, isLocal, false);
+            return new Fact(column, value, kind, source, clock, mapping, false);
         }
 
         boolean isInsert() {
@@ -52,7 +52,7 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
                 .map(values -> new PictureRow(
                         values,
                         facts.stream()
-                                .anyMatch(fact -> fact.isInsert() && fact.isLocal && fact.source.origin() == self),
+                                .anyMatch(fact -> fact.isInsert() && fact.mapping == 0 && fact.source.origin() == self),
                         facts.stream().mapToLong(Fact::clock).max().orElse(0),
                         facts.stream()
                                 .filter(fact ->
