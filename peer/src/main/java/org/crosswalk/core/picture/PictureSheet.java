@@ -6,13 +6,11 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -49,11 +47,7 @@ final class PictureSheet implements VisibleRows {
     private final Batch batch;
     private final PictureRows rows;
     private final Spellings spellings;
-    private final List<PictureDraft> drafts = new ArrayList<>();
-    /** Those that show, by the keys that they have now. */
-    private final Map<Place, PictureDraft> shown = new HashMap<>();
-    /** What was under each key that has been written. */
-    private final Map<Place, Optional<PictureRow>> before = new LinkedHashMap<>();
+    private final PictureDrafts drafts;
     /** The rows that an action has reached. */
     private final Set<Place> actedOn = new LinkedHashSet<>();
 
@@ -63,6 +57,7 @@ final class PictureSheet implements VisibleRows {
         this.peer = peer;
         this.batch = batch;
         this.rows = rows;
+        drafts = new PictureDrafts(rows);
         spellings = new Spellings(batch);
     }
 
@@ -76,7 +71,7 @@ final class PictureSheet implements VisibleRows {
         switch (edit) {
             case Edit.Insert insert -> insert(table, resolve(insert.cells()));
             case Edit.Upsert upsert -> upsert(table, resolve(upsert.cells()));
-            case Edit.Update update -> update(existing(table, resolve(update.key())), resolve(update.cells()));
+            case Edit.Update update -> update(drafts.existing(table, resolve(update.key())), resolve(update.cells()));
             case Edit.Delete delete -> delete(table, resolve(delete.key()));
         }
     }
@@ -86,7 +81,7 @@ final class PictureSheet implements VisibleRows {
         requireExpected(request);
         List<Step.Change> changes = new ArrayList<>();
         PictureRules rules = new PictureRules(peer, rows);
-        before.forEach((place, was) -> {
+        drafts.forEachWritten((place, was) -> {
             Table table = table(place.table());
             PictureRow now = rows.get(table, place.key());
             rules.check(table, was.orElse(null), now);
@@ -98,20 +93,10 @@ final class PictureSheet implements VisibleRows {
         return changes;
     }
 
-    /** What is to be logged. New rows are then dated with this clock. An update shows its author nothing more of others. */
+    /** What is to be logged under this clock. */
     List<RowEdit> takeEdits(long clock) {
         List<RowEdit> edits = new ArrayList<>(fills);
-        drafts.forEach(draft -> edits.addAll(draft.edits()));
-        shown.values().stream()
-                .filter(PictureDraft::isInserted)
-                .toList()
-                .forEach(draft -> replace(
-                        draft,
-                        new PictureRow(
-                                draft.row().values(),
-                                draft.row().isOwn(),
-                                clock,
-                                draft.row().entered())));
+        edits.addAll(drafts.takeEdits(clock));
         return edits.stream().map(spellings::respell).toList();
     }
 
@@ -130,7 +115,7 @@ final class PictureSheet implements VisibleRows {
     }
 
     private void upsert(Table table, Map<Integer, Value> cells) {
-        if (find(table, newRow(table, cells).at(table.key())) instanceof PictureDraft draft) {
+        if (drafts.find(table, newRow(table, cells).at(table.key())) instanceof PictureDraft draft) {
             List<Value> values = draft.row().values();
             update(
                     draft,
@@ -145,7 +130,6 @@ final class PictureSheet implements VisibleRows {
         requireFree(table, draft.key());
         draft.noteTyped(cells.keySet());
         drafts.add(draft);
-        show(draft);
         giveIdToNamesakes(draft);
     }
 
@@ -157,8 +141,8 @@ final class PictureSheet implements VisibleRows {
 
     /** A row that a cascade has just deleted may still be deleted by name. */
     private void delete(Table table, List<Value> key) {
-        if (find(table, key) != null || !actedOn.contains(new Place(table.name(), key))) {
-            change(existing(table, key), null);
+        if (drafts.find(table, key) != null || !actedOn.contains(new Place(table.name(), key))) {
+            change(drafts.existing(table, key), null);
         }
     }
 
@@ -215,14 +199,14 @@ final class PictureSheet implements VisibleRows {
     /** Children know such a row by its placeholder, and so follow it whatever their foreign keys say. */
     private void follow(PictureDraft parent, Map<Integer, Value> cells) {
         PictureRow old = parent.row();
-        replace(parent, old.with(cells));
+        drafts.replace(parent, old.with(cells));
         PictureRules.forEachReference(peer, parent.table, (table, reference) -> {
             List<Value> was = old.at(reference.parentColumns());
             List<Value> now = parent.row().at(reference.parentColumns());
             if (!was.equals(now)) {
                 rows.having(table, reference.columns(), was, Integer.MAX_VALUE)
                         .forEach(key -> follow(
-                                existing(table, key),
+                                drafts.existing(table, key),
                                 Maps.toMap(
                                         reference.columns(),
                                         column -> now.get(reference.columns().indexOf(column)))));
@@ -248,17 +232,18 @@ final class PictureSheet implements VisibleRows {
     private void bind(Value placeholder, Value value) {
         batch.put(PictureSpace.REPLACED.key().value(placeholder), new Encoder().value(value));
         for (Place place : rows.mentioning(placeholder)) {
-            PictureDraft draft = existing(table(place.table()), place.key());
+            PictureDraft draft = drafts.existing(table(place.table()), place.key());
             PictureRow row = new PictureRow(
                     resolve(draft.row().values()),
                     draft.row().isOwn(),
                     draft.row().clock(),
                     draft.row().entered());
-            if (find(draft.table, row.at(draft.table.key())) instanceof PictureDraft other && !other.equals(draft)) {
-                hide(draft);
-                replace(other, merged(other.row(), row));
+            if (drafts.find(draft.table, row.at(draft.table.key())) instanceof PictureDraft other
+                    && !other.equals(draft)) {
+                drafts.hide(draft);
+                drafts.replace(other, merged(other.row(), row));
             } else {
-                replace(draft, row);
+                drafts.replace(draft, row);
             }
         }
     }
@@ -280,7 +265,7 @@ final class PictureSheet implements VisibleRows {
     /** Gives a row these values, or with null deletes it, and does what its children's foreign keys say. */
     private void change(PictureDraft parent, @Nullable PictureRow next) {
         PictureRow old = parent.row();
-        replace(parent, next);
+        drafts.replace(parent, next);
         PictureRules.forEachReference(peer, parent.table, (table, reference) -> {
             List<Value> was = old.at(reference.parentColumns());
             Table.Action action = next == null ? reference.onDelete() : reference.onUpdate();
@@ -291,7 +276,7 @@ final class PictureSheet implements VisibleRows {
             for (List<Value> key : rows.having(table, reference.columns(), was, Integer.MAX_VALUE)) {
                 if (action == Table.Action.RESTRICT) {
                     throw PictureRules.stillRefers(table, reference, was);
-                } else if (find(table, key) instanceof PictureDraft child) {
+                } else if (drafts.find(table, key) instanceof PictureDraft child) {
                     actedOn.add(new Place(table.name(), key));
                     act(child, reference, next);
                 }
@@ -305,44 +290,6 @@ final class PictureSheet implements VisibleRows {
         } else {
             update(child, reference.cellsOfChild(child.table, parent == null ? null : parent.values()));
         }
-    }
-
-    private void replace(PictureDraft draft, @Nullable PictureRow next) {
-        hide(draft);
-        draft.become(next);
-        if (next != null) {
-            show(draft);
-        }
-    }
-
-    private void hide(PictureDraft draft) {
-        Place place = new Place(draft.table.name(), draft.key());
-        before.putIfAbsent(place, Optional.of(draft.row()));
-        rows.remove(draft.table, draft.row());
-        shown.remove(place);
-    }
-
-    private void show(PictureDraft draft) {
-        Place place = new Place(draft.table.name(), draft.key());
-        before.putIfAbsent(place, Optional.empty());
-        rows.add(draft.table, draft.row());
-        shown.put(place, draft);
-    }
-
-    private @Nullable PictureDraft find(Table table, List<Value> key) {
-        Place place = new Place(table.name(), key);
-        if (!shown.containsKey(place) && rows.get(table, key) instanceof PictureRow row) {
-            drafts.add(new PictureDraft(table, row, row));
-            shown.put(place, drafts.getLast());
-        }
-        return shown.get(place);
-    }
-
-    private PictureDraft existing(Table table, List<Value> key) {
-        if (find(table, key) instanceof PictureDraft draft) {
-            return draft;
-        }
-        throw new Refusal("missing_row", table.describe(table.key(), key) + " does not exist");
     }
 
     private void requireFree(Table table, List<Value> key) {
