@@ -88,7 +88,7 @@ record Followers(Reading reading) {
     }
 
     private boolean isRead(Input input) {
-        return reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings;
+        return reading.whole().isTable(input.item().rel()) || input.item().rel().isBindings();
     }
 
     private Optional<String> why(Tau txn, List<Input> inputs) {
@@ -121,8 +121,8 @@ record Followers(Reading reading) {
         return givesValues(input)
                 && real != null
                 && (input.body().birth().isNone()
-                        || real.births.has(input.body().birth()))
-                && (seen == null || !seen.births.any(real.births::has))
+                        || real.births().has(input.body().birth()))
+                && (seen == null || !seen.births().any(real.births()::has))
                 && ofItsTransaction.stream().noneMatch(other -> other.item().equals(input.item()) && supports(other));
     }
 
@@ -131,8 +131,8 @@ record Followers(Reading reading) {
         Life seen = rowBefore(input, reading.shown());
         return supports(input)
                 && seen != null
-                && !seen.births.has(input.body().birth())
-                && (real == null || !real.births.has(seen.birth));
+                && !seen.births().has(input.body().birth())
+                && (real == null || !real.births().has(seen.birth()));
     }
 
     private static boolean supports(Input input) {
@@ -153,7 +153,7 @@ record Followers(Reading reading) {
 
     private static @Nullable Life row(Input input, Receiver peer, Tau before) {
         Rel rel = input.item().rel();
-        return rel.isBindings
+        return rel.isBindings()
                 ? null
                 : peer.before(before).state(rel, input.item().key()).live(rel);
     }

@@ -119,7 +119,7 @@ public final class Receiver {
                 requireNonNull(past.lastEntry())
                         .getValue()
                         .getOrDefault(any.item(), State.EMPTY)
-                        .firstDelete
+                        .firstDelete()
                         .isBefore(any.tau().txn()));
         if (kind >= 0) {
             Claim body = kind == State.START ? any.body() : Claim.NOTHING.withMember(member);

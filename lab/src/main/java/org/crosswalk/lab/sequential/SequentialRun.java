@@ -188,10 +188,10 @@ public final class SequentialRun {
         Snapshot now = peer.now();
         for (Item item : now.items().keySet()) {
             Rel rel = item.rel();
-            if (rel.speaksHere) {
+            if (rel.speaksHere()) {
                 step(new Voice(peer.plan().self, item, true), now, tau, settled);
             }
-            if (rel.speaksAbroad && (tau.endOfHop().equals(tau) || rel.isEager)) {
+            if (rel.speaksAbroad() && (tau.endOfHop().equals(tau) || rel.isEager())) {
                 step(new Voice(peer.plan().self, item, false), now, tau, settled);
             }
         }
@@ -203,10 +203,10 @@ public final class SequentialRun {
         Said last = said.getOrDefault(voice, Said.NOTHING);
         Said next = speaker.step(settled.getOrDefault(voice, Said.NOTHING), last, tau.round());
         said.put(voice, next);
-        if (speaker.alarm != 0) {
-            alarms.computeIfAbsent(speaker.alarm, _ -> new TreeSet<>()).add(voice.peer);
+        if (speaker.alarm() != 0) {
+            alarms.computeIfAbsent(speaker.alarm(), _ -> new TreeSet<>()).add(voice.peer);
         }
-        last.changeTo(next, speaker.dead, (given, kind, body) -> send(voice, given, tau.next(), kind, body));
+        last.changeTo(next, speaker.dead(), (given, kind, body) -> send(voice, given, tau.next(), kind, body));
     }
 
     private void send(Voice voice, Given given, Tau tau, int kind, Claim body) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -35,7 +36,7 @@ public final class Snapshot implements World {
     }
 
     @Override
-    public List<List<Value>> find(Rel.Access access, List<Value> values) {
+    public List<List<Value>> find(Access access, List<Value> values) {
         List<List<Value>> keys = new ArrayList<>();
         items.forEach((item, state) -> {
             if (item.rel().index == access.rel().index

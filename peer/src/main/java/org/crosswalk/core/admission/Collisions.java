@@ -50,7 +50,7 @@ public final class Collisions {
     private boolean collides(Row row) {
         return visibility.view(row) != null
                 && visibility.state(row).live(row.rel) instanceof Life life
-                && life.statements.size() > 1
+                && life.statements().size() > 1
                 && visibility.tables().row(row.rel, row.key) instanceof Image image
                 && image.cells().stream().anyMatch(Collisions::hasRivals);
     }

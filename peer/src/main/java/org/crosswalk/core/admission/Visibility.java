@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -267,7 +268,7 @@ public final class Visibility implements Rows.Hiding, World {
     }
 
     @Override
-    public List<List<Value>> find(Rel.Access access, List<Value> values) {
+    public List<List<Value>> find(Access access, List<Value> values) {
         return rows.keys(access, values, this::state);
     }
 
@@ -284,7 +285,7 @@ public final class Visibility implements Rows.Hiding, World {
     public Value @Nullable [] view(Row row) {
         if (!row.isShownKnown) {
             Image image =
-                    row.rel.isBindings || state(row).live(row.rel) == null ? null : tables().row(row.rel, row.key);
+                    row.rel.isBindings() || state(row).live(row.rel) == null ? null : tables().row(row.rel, row.key);
             row.shown = image == null || !image.parts().getFirst().key().equals(row.key) ? null : image.values();
             row.isShownKnown = true;
         }
@@ -298,7 +299,7 @@ public final class Visibility implements Rows.Hiding, World {
     }
 
     /** One index for each column of this peer that can hold a placeholder. */
-    public static List<Rel.Access> placeholderIndexes(Plan plan) {
+    public static List<Access> placeholderIndexes(Plan plan) {
         return plan.rels.stream()
                 .flatMap(rel -> IntStream.range(0, rel.width)
                         .filter(column -> rel.mayBeUnknown[column])

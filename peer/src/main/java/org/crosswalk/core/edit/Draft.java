@@ -59,7 +59,7 @@ final class Draft {
 
     /** Whether it is one with others by its name, and has been given another. */
     boolean isParting() {
-        return base != null && base.parts().size() > 1 && rel.naming != null && hasTyped(rel.naming);
+        return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());
     }
 
     boolean hasTyped(int[] columns) {

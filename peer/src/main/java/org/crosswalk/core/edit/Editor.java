@@ -92,12 +92,12 @@ public final class Editor implements VisibleRows {
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
         if (events == null
-                || (!plan.hasLocalMappings && events.changes().stream().allMatch(change -> !change.rel.speaksHere))) {
+                || (!plan.hasLocalMappings && events.changes().stream().allMatch(change -> !change.rel.speaksHere()))) {
             return null;
         }
         Tables now = new Tables(plan, rows.present());
         for (Change change : events.changes()) {
-            if (change.rel.isBindings
+            if (change.rel.isBindings()
                     ? !counts(change, now.binding)
                     : change.kind != State.ERASE && !shows(change, rowOf(change, now), events)) {
                 return new Outcome.Refused(
@@ -121,7 +121,7 @@ public final class Editor implements VisibleRows {
         Image row = now.row(change.rel, change.row);
         return row != null
                         && row.parts().stream()
-                                .anyMatch(part -> part.life().births.has(change.body.birth()))
+                                .anyMatch(part -> part.life().births().has(change.body.birth()))
                 ? row
                 : null;
     }
@@ -155,7 +155,7 @@ public final class Editor implements VisibleRows {
         return change.kind == State.EDIT
                 && IntStream.range(0, typed.size())
                         .anyMatch(i -> typed.get(i).isReal() && !row.values()[row.rel().key[i]].isReal())
-                && logged.changes().stream().anyMatch(other -> other.edit < change.edit && other.rel.naming != null);
+                && logged.changes().stream().anyMatch(other -> other.edit < change.edit && other.rel.naming() != null);
     }
 
     /** An edit of a row whose end is held shows, although mappings no longer see that row. */

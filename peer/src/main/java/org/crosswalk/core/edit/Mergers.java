@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -36,11 +37,11 @@ final class Mergers {
         this.plan = plan;
         this.shown = shown;
         for (Draft draft : drafts) {
-            if (!draft.isDeleted && draft.rel.naming != null && draft.hasTyped(draft.rel.naming)) {
+            if (!draft.isDeleted && draft.rel.naming() != null && draft.hasTyped(draft.rel.naming())) {
                 named.put(new Id(draft.rel, draft.key().getFirst()), draft);
                 if (draft.base != null) {
                     renamed.put(
-                            List.of(draft.rel.byName(), EditRunner.pick(draft.values, draft.rel.naming)), draft.base);
+                            List.of(draft.rel.byName(), EditRunner.pick(draft.values, draft.rel.naming())), draft.base);
                 }
             }
         }
@@ -52,14 +53,14 @@ final class Mergers {
             return List.of();
         }
         Rel rel = draft.rel;
-        return rowsLike(rel.naming == null ? rel.byKey : rel.byName(), draft.values)
+        return rowsLike(rel.naming() == null ? rel.byKey : rel.byName(), draft.values)
                 .filter(row -> draft.base == null
                         || draft.isMoved()
                         || !row.at(rel.key).equals(draft.base.at(rel.key)))
                 .toList();
     }
 
-    private Stream<Image> rowsLike(Rel.Access access, Value[] row) {
+    private Stream<Image> rowsLike(Access access, Value[] row) {
         List<List<Value>> choices = Arrays.stream(access.columns())
                 .mapToObj(column -> plan.parentWithId(access.rel(), column) instanceof Rel parent
                         ? idsLike(new Id(parent, row[column]))
@@ -74,7 +75,7 @@ final class Mergers {
 
     private List<Value> idsLike(Id id) {
         // It is entered at once, since a row may be named by itself.
-        if (alike.putIfAbsent(id, List.of(id.value)) == null && id.table.naming != null) {
+        if (alike.putIfAbsent(id, List.of(id.value)) == null && id.table.naming() != null) {
             Value[] row = named.get(id) instanceof Draft draft
                     ? draft.values
                     : shown.row(id.table, List.of(id.value)) instanceof Image other ? other.values() : null;

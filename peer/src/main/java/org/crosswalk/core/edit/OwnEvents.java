@@ -66,7 +66,7 @@ final class OwnEvents {
     /** {@code met} are the rows that it becomes one with. */
     private void log(Draft draft, List<Image> met) {
         int before = changes.size();
-        if (draft.isDeleted && draft.rel.naming == null) {
+        if (draft.isDeleted && draft.rel.naming() == null) {
             met.forEach(row -> delete(draft, row));
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typed.or(draft.repeated);
@@ -78,7 +78,7 @@ final class OwnEvents {
             requireValues(draft);
             fill(draft);
             if (draft.base == null || draft.isMoved()) {
-                insert(draft, met.isEmpty() && draft.rel.naming == null ? hiddenRow(draft.rel, draft.key()) : met);
+                insert(draft, met.isEmpty() && draft.rel.naming() == null ? hiddenRow(draft.rel, draft.key()) : met);
             } else if (draft.hasTypedAValue()) {
                 update(draft, draft.base, met);
             }
@@ -147,7 +147,15 @@ final class OwnEvents {
                         draft.rel,
                         part.key(),
                         State.EDIT,
-                        new Claim(part.life().birth, null, List.of(), part.life().since, 0, 0, Tau.NONE, cells));
+                        new Claim(
+                                part.life().birth(),
+                                null,
+                                List.of(),
+                                part.life().since(),
+                                0,
+                                0,
+                                Tau.NONE,
+                                cells));
             }
         }
     }
@@ -173,7 +181,7 @@ final class OwnEvents {
             cells[c] = cells[c] == null && rel.keyPlace[c] < 0 ? laterDefault(draft, c) : cells[c];
         }
         Image.Piece moved = draft.base == null ? null : draft.base.own();
-        Tau birth = moved != null ? moved.life().birth : stamp.inRound(typedKeys.size());
+        Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
         Cell exists = cell(new Value.Bool(true), Cell.Verb.INSERT, stamp, rel.place(rel.key[0]), Tau.NONE);
         add(
                 rel,
@@ -209,7 +217,7 @@ final class OwnEvents {
     private @Nullable Cell takenAlong(Draft draft, Image base, int column, Tau saw) {
         Rel rel = draft.rel;
         boolean isOwn = base.own() != null;
-        boolean takesOnlyOwn = isOwn && rel.naming != null && !draft.hasTyped(rel.naming) && !rel.isName(column);
+        boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
                 .findFirst()
@@ -283,7 +291,7 @@ final class OwnEvents {
         }
         for (Image.Piece part : row.parts()) {
             Value id = shown.binding.local(part.key().getFirst());
-            boolean staysNamed = draft.rel.naming != null
+            boolean staysNamed = draft.rel.naming() != null
                     && row.own() != null
                     && !id.isReal()
                     && !part.equals(row.own())
@@ -291,7 +299,7 @@ final class OwnEvents {
                     && !draft.released.contains(id)
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.life().isLive() && !staysNamed) {
-                erase(draft.rel, part, travels ? Tau.max(latest, part.life().since) : Tau.NONE);
+                erase(draft.rel, part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
             }
         }
     }
@@ -307,7 +315,7 @@ final class OwnEvents {
                         reference.parent().id() == constraints.of(rel).key().id())
                 .flatMap(reference -> rows.find(reference.child().access(), key, null, Integer.MAX_VALUE).stream())
                 .anyMatch(child ->
-                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden));
+                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden()));
     }
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */
@@ -317,7 +325,7 @@ final class OwnEvents {
                 part.key(),
                 State.ERASE,
                 new Claim(
-                        part.life().birth,
+                        part.life().birth(),
                         null,
                         List.of(),
                         saw,
@@ -334,7 +342,7 @@ final class OwnEvents {
     /** A row that was deleted here and is still claimed. Its later values count in the next row under its key. */
     private List<Image> hiddenRow(Rel rel, List<Value> key) {
         return shown.ghosts(rel, key).stream()
-                .filter(ghost -> ghost.life().isHidden)
+                .filter(ghost -> ghost.life().isHidden())
                 .limit(1)
                 .map(ghost -> shown.ghost(rel, ghost))
                 .toList();

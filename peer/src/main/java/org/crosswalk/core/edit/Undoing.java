@@ -56,7 +56,7 @@ public final class Undoing {
     }
 
     private String describe(Change change) {
-        return change.rel.isBindings
+        return change.rel.isBindings()
                 ? "the same id"
                 : change.rel.table.describe(change.rel.table.key(), resolved(change.row));
     }
@@ -89,10 +89,11 @@ public final class Undoing {
                     State.UNDO,
                     new Claim(Tau.NONE, null, List.of(), target, 0, 0, Tau.NONE, new Cell[0]),
                     change.edit));
-            for (Mark mark :
-                    change.kind == State.EDIT ? item(change).stateAt(target.previous()).marks : List.<Mark>of()) {
+            for (Mark mark : change.kind == State.EDIT
+                    ? item(change).stateAt(target.previous()).marks()
+                    : List.<Mark>of()) {
                 if (change.body.cell(mark.column()) != null
-                        && !item(change).state().marks.contains(mark)) {
+                        && !item(change).state().marks().contains(mark)) {
                     changes.add(Change.own(
                             change.rel,
                             change.row,
@@ -121,7 +122,7 @@ public final class Undoing {
             return true;
         }
         Rel rel = plan.rel(undo.table().name());
-        return !change.rel.isBindings
+        return !change.rel.isBindings()
                 ? change.rel == rel && resolved(change.row).equals(resolved(undo.key()))
                 : shown.row(rel, undo.key()) instanceof Image row
                         && row.parts().stream()
@@ -141,7 +142,7 @@ public final class Undoing {
         Life life = change.body.is(Claim.STAYS_HERE)
                 ? null
                 : item(change).stateAt(target.previous()).live(change.rel);
-        for (Statement statement : life == null ? List.<Statement>of() : life.statements) {
+        for (Statement statement : life == null ? List.<Statement>of() : life.statements()) {
             if (change.kind == State.ERASE) {
                 requireNotErasable(statement.claim().support());
             }
@@ -174,14 +175,14 @@ public final class Undoing {
                     later.isNone(),
                     () -> plan.name(later) + " has edited " + describe(change) + " since; undo that first");
         }
-        if (rel.isBindings
+        if (rel.isBindings()
                 || (change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE))) {
-            (rel.isBindings ? plan.owners : List.of(rel)).forEach(parent -> requireNoReferenceSince(parent, change));
+            (rel.isBindings() ? plan.owners : List.of(rel)).forEach(parent -> requireNoReferenceSince(parent, change));
         }
         if (change.kind == State.ERASE && shown.row(rel, change.row) instanceof Image now) {
             require(
                     (now.own() == null
-                                    && rel.naming != null
+                                    && rel.naming() != null
                                     && now.parts().stream()
                                             .noneMatch(part -> part.key().equals(change.row)
                                                     && part.life().isLive()))
@@ -189,8 +190,8 @@ public final class Undoing {
                                     .anyMatch(other -> other.rel == rel
                                             && now.parts().stream()
                                                     .anyMatch(part ->
-                                                            part.life().births.has(other.body.birth()))),
-                    () -> plan.name(now.life().since) + " has entered another row as " + describe(change) + " since");
+                                                            part.life().births().has(other.body.birth()))),
+                    () -> plan.name(now.life().since()) + " has entered another row as " + describe(change) + " since");
         }
     }
 
@@ -214,7 +215,7 @@ public final class Undoing {
                 require(
                         cell.age().isAtMost(target)
                                 || !shown.binding.local(cell.value()).equals(change.row.getFirst())
-                                || (change.rel.isBindings && cell.author().origin() != plan.self),
+                                || (change.rel.isBindings() && cell.author().origin() != plan.self),
                         () -> plan.name(cell.age()) + " refers to the id that " + undo.transaction() + " has given");
             }
         }
@@ -234,7 +235,7 @@ public final class Undoing {
 
     /** Whether a neighbour gave a value until the update came round to it, and has said nothing of that cell since. It will give it again. */
     private boolean hasDisplacedUpstream(Row item, int column) {
-        return item.stateAt(target.previous()).inputs.stream()
+        return item.stateAt(target.previous()).inputs().stream()
                 .filter(input -> input.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL)
                 .anyMatch(input -> item.events.reversed().stream()
                         .filter(event -> event.stands()
@@ -246,7 +247,7 @@ public final class Undoing {
 
     /** Copies of an update may have come back. They go only after the undo, so the constraints would not miss a value in time. */
     private void requireValuesLeft(Change change) {
-        Image row = change.kind == State.EDIT && !change.rel.isBindings ? shown.row(change.rel, change.row) : null;
+        Image row = change.kind == State.EDIT && !change.rel.isBindings() ? shown.row(change.rel, change.row) : null;
         for (int c = 0; row != null && row.parts().size() == 1 && c < change.rel.width; c++) {
             int column = c;
             Table.Column declared = change.rel.table.columns().get(c);
@@ -259,7 +260,7 @@ public final class Undoing {
                             || row.cells().get(c).stream()
                                     .anyMatch(cell -> !cell.age().equals(target) && cell.kind() != Cell.Kind.NULL)
                             || hasDisplacedUpstream(item(change), column)
-                            || item(change).stateAt(target.previous()).marks.stream()
+                            || item(change).stateAt(target.previous()).marks().stream()
                                     .anyMatch(mark -> mark.column() == column),
                     "not_null",
                     () -> change.rel.table.name() + "." + declared.name() + " must not be NULL");

@@ -10,9 +10,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Message;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptCorrection;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
@@ -57,7 +57,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     /** The retractions of those that came by a way which an edition has dropped since. */
     static List<Change> withoutAWay(Core core) {
         List<Change> changes = new ArrayList<>();
-        for (Rel.Access index : core.plan.keptCorrections) {
+        for (Access index : core.plan.keptCorrections) {
             for (Row row : core.rows.find(index, List.of(Value.NULL), null, Integer.MAX_VALUE)) {
                 retract(core, row, kept -> !KeptCorrection.hasAWay(kept, row.rel), changes);
             }
@@ -67,7 +67,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
 
     /** Also the other way round: one that was kept, given again and undone must not come back when those two are taken away. */
     private void restore(Row row, List<Statement> before, List<Change> changes) {
-        List<Statement> now = row.state().inputs;
+        List<Statement> now = row.state().inputs();
         retract(core, row, kept -> !KeptCorrection.isReturned(kept, before), changes);
         for (Statement statement : before) {
             KeptCorrection.allOf(statement)
@@ -96,8 +96,8 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
 
     @Override
     public long serialOf(Row row, Change change, long tally) {
-        if (row.rel.hasRows && !row.rel.isBindings && !change.body.exists()) {
-            had.computeIfAbsent(row, _ -> row.state().inputs);
+        if (row.rel.hasRows && !row.rel.isBindings() && !change.body.exists()) {
+            had.computeIfAbsent(row, _ -> row.state().inputs());
         }
         return arrival.serialOf(row, change, tally);
     }

@@ -33,7 +33,7 @@ final class CorrectedKey {
             if (rel.keyPlace[c] < 0) {
                 cells[c] = Cell.chain(row.cells().get(c));
             } else if (Merge.cell(rel, row.parts(), List.of(), c).stream()
-                            .filter(cell -> rel.beatsInsert(cell, own.support()))
+                            .filter(cell -> rel.trust.beatsInsert(cell, own.support()))
                             .findFirst()
                             .orElse(null)
                     instanceof Cell cell) {

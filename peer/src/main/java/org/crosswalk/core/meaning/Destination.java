@@ -171,7 +171,8 @@ final class Destination {
             Cell said = claim.cell(spot.column());
             if (said != null
                     && Home.in(claim.homes(), target.table) instanceof Home theirs
-                    && (strongest == null || derivation.row(spot.atom()).rel().compareStrength(said, strongest) < 0)) {
+                    && (strongest == null
+                            || derivation.row(spot.atom()).rel().trust.compareStrength(said, strongest) < 0)) {
                 strongest = said;
                 found = new Address(theirs.key(), theirs.birth());
             }

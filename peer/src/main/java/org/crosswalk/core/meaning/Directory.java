@@ -128,7 +128,8 @@ final class Directory {
                 && withBirth(life.birth)
                         .anyMatch(next -> next.life().since.equals(speaker.txn)
                                 && next.life().isMoved()
-                                && unbound.predecessor(rel, next, speaker.txn) instanceof Image.Piece earlier
+                                && new Succession(world, rel).predecessor(next, speaker.txn)
+                                        instanceof Image.Piece earlier
                                 && earlier.key().equals(speaker.key));
     }
 
@@ -163,7 +164,7 @@ final class Directory {
             return chosen;
         } else if (state.live(rel) instanceof Life life
                 && life.isMoved()
-                && unbound.predecessor(rel, new Image.Piece(speaker.key, life), life.since)
+                && new Succession(world, rel).predecessor(new Image.Piece(speaker.key, life), life.since)
                         instanceof Image.Piece earlier
                 && Unknown.CODE.is(earlier.key().getFirst())) {
             return before.binding.local(earlier.key().getFirst());

@@ -73,7 +73,7 @@ final class Equalities {
 
     /** Rows with the same UNIQUE values have the same key. That says nothing of the rows that their keys refer to. */
     private void unifyKeys(Image row, int rule) {
-        Rel.Access unique = rel.sameRows.get(rule);
+        Access unique = rel.sameRows.get(rule);
         List<Value> values = row.at(unique.columns());
         List<Image.Witness> same = values.contains(Value.NULL)
                 ? List.of()

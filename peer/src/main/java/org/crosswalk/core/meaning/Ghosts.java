@@ -129,7 +129,7 @@ final class Ghosts {
                         .filter(cell -> cell.isCorrection() && cell.age().isBefore(undone) && !standing.contains(cell))
                         .toList()
                         .forEach(standing::add);
-                standing.sort(frozen.rel()::compareStrength);
+                standing.sort(frozen.rel().trust::compareStrength);
                 cells.set(
                         c,
                         standing.isEmpty()

@@ -109,7 +109,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             List<Cell> both = Stream.concat(
                             cells.get(c).stream().filter(cell -> cell.isCorrection() && !isHiddenIn(then, cell)),
                             then.stream().filter(cell -> !cell.isCorrection()))
-                    .sorted(rel::compareStrength)
+                    .sorted(rel.trust::compareStrength)
                     .toList();
             if (!both.isEmpty() && rel.keyPlace[c] < 0) {
                 mixed.set(c, both);

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** How a rule's matches are found from a row of its driver. Each step uses all that is known by then, conditions included. */
 final class Join {
     /** Finds an atom's rows under the values of these terms. */
-    record Step(int atom, Rel.Access access, List<Expression> probes) {}
+    record Step(int atom, Access access, List<Expression> probes) {}
 
     /** A first step that rules share which differ only in their guard's constant. It finds the guards by a column of the driver. */
-    record Switch(Rel.Access access, int driverColumn, int constantColumn) {}
+    record Switch(Access access, int driverColumn, int constantColumn) {}
 
     // Ranks above any count of columns.
     private static final int GUARD = Integer.MAX_VALUE;
@@ -163,7 +163,7 @@ final class Join {
         Map<Integer, List<Expression>> computed = computed(atom);
         computed.keySet().removeIf(column -> probes.containsKey(column) || rel.mayBeUnknown[column]);
         if (computed.isEmpty() || probes.keySet().containsAll(atom.table().key())) {
-            Rel.Access access = rel.access(probes.keySet());
+            Access access = rel.access(probes.keySet());
             return new Step(
                     position,
                     access,

@@ -263,7 +263,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** An old name goes by the key of its source, which a later row may take. */
     private void endFillWithItsRow(Speaker speaker) {
         World world = speaker.tables.world;
-        for (Rel.Access byId : speaker.plan.byIds) {
+        for (Access byId : speaker.plan.byIds) {
             if (world.find(byId, key).stream()
                     .map(row -> world.state(byId.rel(), row).live(byId.rel()))
                     .toList()

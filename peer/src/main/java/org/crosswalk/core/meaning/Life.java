@@ -16,23 +16,23 @@ public final class Life {
     public static final Tau NOW = Tau.NEVER;
 
     /** The oldest birth, which mappings pass on, and all that it answers to. */
-    public Tau birth = Tau.NONE;
+    Tau birth = Tau.NONE;
 
-    public Stamps births = Stamps.NONE;
-    public Tau since = Tau.NONE;
-    public Tau left = NOW;
+    Stamps births = Stamps.NONE;
+    Tau since = Tau.NONE;
+    Tau left = NOW;
     /** The last few earlier times at which it came with another key than its first. */
     Stamps arrivals = Stamps.NONE;
 
     /** Its supports, the best first. A ghost keeps the last that it had. */
-    public List<Statement> statements = List.of();
+    List<Statement> statements = List.of();
 
-    public List<Claim> patches = List.of();
-    public List<Mark> marks = List.of();
+    List<Claim> patches = List.of();
+    List<Mark> marks = List.of();
     /** It was deleted here, as opposed to having lost its support. */
-    public boolean isDeleted;
+    boolean isDeleted;
     /** A ghost that neighbours still claim. */
-    public boolean isHidden;
+    boolean isHidden;
     /** It was deleted at its origin. */
     boolean isDead;
     /** An own row whose key has been corrected. It takes all edits here, and shows under the new key. */
@@ -180,5 +180,41 @@ public final class Life {
                 || Stream.concat(patches.stream(), statements.stream().map(Statement::claim))
                         .flatMap(claim -> Arrays.stream(claim.cells()))
                         .anyMatch(cell -> cell != null && cell.isCorrection());
+    }
+
+    public Tau birth() {
+        return birth;
+    }
+
+    public Stamps births() {
+        return births;
+    }
+
+    public boolean isDeleted() {
+        return isDeleted;
+    }
+
+    public boolean isHidden() {
+        return isHidden;
+    }
+
+    public Tau left() {
+        return left;
+    }
+
+    public List<Mark> marks() {
+        return marks;
+    }
+
+    public List<Claim> patches() {
+        return patches;
+    }
+
+    public Tau since() {
+        return since;
+    }
+
+    public List<Statement> statements() {
+        return statements;
     }
 }

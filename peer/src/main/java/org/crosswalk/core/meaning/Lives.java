@@ -35,7 +35,7 @@ final class Lives {
     private List<Life> all() {
         Stamps supported = rel.isBindings ? Stamps.of(Binding.BIRTH) : Stamps.NONE;
         for (Statement input : inputs) {
-            if (input.claim().exists() && rel.trusts(input.claim().support())) {
+            if (input.claim().exists() && rel.trust.trusts(input.claim().support())) {
                 supported = supported.with(
                         state.erasures.isEmpty()
                                 ? input.births()
@@ -138,7 +138,7 @@ final class Lives {
         attachEdits(life);
         for (Statement input : inputs) {
             if (!input.claim().exists()
-                    || !rel.trusts(input.claim().support())
+                    || !rel.trust.trusts(input.claim().support())
                     || (input.isOwn() && !counts(input, input.claim().birth()))) {
 
             } else if (input.isOf(life.births)) {
@@ -198,7 +198,7 @@ final class Lives {
         for (Statement input : inputs) {
             if (input.claim().exists()
                     && input.isOf(old.births)
-                    && rel.trusts(input.claim().support())) {
+                    && rel.trust.trusts(input.claim().support())) {
                 ghost.statements.add(lessErased(input));
                 ghost.isHidden |= !isRekeyed && !input.isOwn();
                 ghost.isDead |= !isRekeyed && input.isOwn();
@@ -259,7 +259,7 @@ final class Lives {
                         if (!patch.claim().exists()
                                 && patch.isOf(old.births)
                                 && patch.claim().cell(column) instanceof Cell cell
-                                && rel.beatsInsert(cell, own.claim().support())) {
+                                && rel.trust.beatsInsert(cell, own.claim().support())) {
                             return true;
                         }
                     }

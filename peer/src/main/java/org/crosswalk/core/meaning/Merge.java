@@ -94,7 +94,7 @@ final class Merge {
         }
         if (cells.size() > 1) {
             dropResultsOfOperands(cells);
-            cells.sort(rel::compareStrength);
+            cells.sort(rel.trust::compareStrength);
         }
         return cells;
     }
@@ -102,7 +102,7 @@ final class Merge {
     private static void hear(Rel rel, @Nullable Cell chain, List<Cell> cells) {
         for (Cell cell = chain; cell != null; cell = cell.next()) {
             Cell alone = cell.before(null);
-            if (rel.trusts(alone) && !cells.contains(alone)) {
+            if (rel.trust.trusts(alone) && !cells.contains(alone)) {
                 cells.add(alone);
             }
         }

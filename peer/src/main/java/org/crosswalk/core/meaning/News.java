@@ -203,10 +203,12 @@ final class News {
             // A correction of a row that lives on at home has not ended, however long ago its copy left.
             Tau since = isReturn && !ghost.isDead && !ghost.isDeleted
                     ? Tau.NONE
-                    : speaker.plan.start(rule.changed, rule.version.number(), target.peer);
+                    : speaker.plan.timetable.start(rule.changed, rule.version.number(), target.peer);
             cells.removeIf(cell -> !isKept(cell, formula)
                     || (Tau.max(ghost.left, cell.age()).isBefore(since) && !speaker.hasSent(target.peer, cell)));
-            if (!isReturn && ghost.left.isAtLeast(speaker.plan.start(rule.added, rule.version.number(), target.peer))) {
+            if (!isReturn
+                    && ghost.left.isAtLeast(
+                            speaker.plan.timetable.start(rule.added, rule.version.number(), target.peer))) {
                 cells.addAll(translation.undoneSince(formula));
             }
         }

@@ -9,16 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.ciphers.Tags;
 import org.crosswalk.core.program.Atlas;
-import org.crosswalk.core.program.Fate;
-import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldNames;
@@ -61,11 +56,11 @@ public final class Plan {
     public final Rel openGuards;
     public final Rel keyedEdits;
     /** The bindings by each value that they have ever been offered. */
-    public final Rel.Access byBoundValue;
+    public final Access byBoundValue;
     /** For each table, its items with an own correction that has found no row. Last come the bindings with a lost fill. */
-    public final List<Rel.Access> strays = new ArrayList<>();
+    public final List<Access> strays = new ArrayList<>();
     /** For each table, its items with a {@link KeptCorrection}. */
-    public final List<Rel.Access> keptCorrections = new ArrayList<>();
+    public final List<Access> keptCorrections = new ArrayList<>();
     /** The tables whose key is an id that may be a placeholder. */
     public final List<Rel> owners = new ArrayList<>();
 
@@ -75,15 +70,12 @@ public final class Plan {
     final Tags tags;
     final OldNames oldNames;
     final Wiring wiring;
+    final Timetable timetable;
     /** Tables by each key column that is an id of their own, and may be a placeholder. */
-    final List<Rel.Access> byIds = new ArrayList<>();
+    final List<Access> byIds = new ArrayList<>();
 
     private final Map<String, Rel> byName = new HashMap<>();
     private final Map<Integer, String> laterPeers = new HashMap<>();
-    /** By the stamp from which they run. */
-    private final NavigableMap<Tau, Rules> rules = new TreeMap<>();
-    /** By the stamp of an edition that this peer took when its clock was already past that: the clock of that moment. */
-    private final NavigableMap<Tau, Tau> lateStarts = new TreeMap<>();
     /** Those of all times together. */
     private final Rules ever;
 
@@ -115,21 +107,22 @@ public final class Plan {
                         add(id(name, table), table, table.key(), table.columns().size(), indexes))
                 .toList();
         tables.forEach(rel -> byName.put(rel.table.name(), rel));
-        tables.forEach(this::describe);
+        TableSetup setup = new TableSetup(this);
+        tables.forEach(setup::describe);
         describeHiddenKinds();
         byBoundValue = bindings.listing("offered", Plan::offeredValues);
 
         wiring = new Wiring(this);
         hasLocalMappings = wiring.all.stream().anyMatch(rule -> rule.peer() == self);
         for (Rel rel : tables) {
-            addReadersIndexes(rel);
+            setup.addReadersIndexes(rel);
             rel.canMove = !rel.isParent && circles(rel);
             rel.speaksHere |= rel.canMove;
             wiring.findInterests(rel);
         }
         ever = new Rules(self, rels.size());
         wiring.all.forEach(ever::add);
-        dateRules();
+        timetable = new Timetable(wiring, self, rels.size());
     }
 
     private Rel add(int id, Table table, List<Integer> key, int width, List<List<String>> indexes) {
@@ -149,60 +142,6 @@ public final class Plan {
         keyedEdits.speaksHere = true;
     }
 
-    private boolean hasOneHeadAtEachPeer(Rel rel) {
-        List<String> sources = mappings.stream()
-                .filter(mapping -> peer(mapping.target()) == self)
-                .flatMap(mapping -> mapping.head().stream()
-                        .filter(atom -> atom.table().name().equals(rel.table.name()))
-                        .map(_ -> mapping.source()))
-                .toList();
-        return sources.stream().distinct().count() == sources.size();
-    }
-
-    private void describe(Rel rel) {
-        rel.hasOneRowForABirth = atlas.naming(rel.id) == null && hasOneHeadAtEachPeer(rel);
-        rel.isParent = tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
-        for (int c = 0; c < rel.width; c++) {
-            rel.isReference[c] = Rule.isReference(rel.table, c);
-            rel.mayBeUnknown[c] = atlas.mayBeUnknown(rel.id, c);
-            rel.isRead[c] = rel.mayBeUnknown[c] || isBesideAPlaceholder(rel, c);
-            rel.speaksHere |= rel.mayBeUnknown[c];
-            if (rel.mayBeUnknown[c] && rel.keyPlace[c] >= 0 && !rel.isReference[c]) {
-                byIds.add(rel.access(List.of(c)));
-                byIds.getLast().isWatched = true;
-            }
-        }
-        if (rel.key.length == 1 && rel.mayBeUnknown[rel.key[0]] && !rel.isReference[rel.key[0]]) {
-            owners.add(rel);
-            rel.byOldName = rel.listing("old name", rel::oldNameEntries);
-        }
-        if (atlas.naming(rel.id) instanceof List<Integer> naming) {
-            rel.byName = rel.access(naming);
-            rel.byName.isWatched = true;
-            rel.naming = rel.byName.columns();
-            Arrays.stream(rel.naming).forEach(column -> rel.isRead[column] = true);
-        }
-        for (List<Integer> unique : rel.naming != null ? List.<List<Integer>>of() : rel.table.uniques()) {
-            if (Arrays.stream(rel.key).anyMatch(c -> rel.mayBeUnknown[c] && !rel.isReference[c] && !unique.contains(c))
-                    && (rel.key.length > 1 || rel.sameRows.isEmpty())) {
-                rel.sameRows.add(rel.access(unique));
-                rel.sameRows.getLast().isWatched = true;
-                unique.forEach(column -> rel.isRead[column] = true);
-            }
-        }
-        keptCorrections.add(
-                rel.listing("kept", state -> KeptCorrection.isIn(state.inputs) ? List.of(Value.NULL) : List.of()));
-        keptCorrections.getLast().isWatched = false;
-        strays.add(rel.listing("strays", state -> state.strays(rel).isEmpty() ? List.of() : List.of(Value.NULL)));
-        strays.getLast().isWatched = false;
-    }
-
-    /** Whether it may be in the key of a placeholder parent. */
-    private static boolean isBesideAPlaceholder(Rel rel, int column) {
-        return rel.table.foreignKeys().stream()
-                .anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
-    }
-
     private static List<Value> offeredValues(State state) {
         List<Value> values = new ArrayList<>();
         state.marks.forEach(mark -> values.add(mark.cell().value()));
@@ -220,81 +159,19 @@ public final class Plan {
                 .toList();
     }
 
-    /** Admission asks for these later. They must have their numbers before those are stored. */
-    private void addReadersIndexes(Rel rel) {
-        rel.table.uniques().forEach(rel::access);
-        for (Table.ForeignKey key : rel.table.foreignKeys()) {
-            rel.access(key.columns());
-            rel(key.parent()).access(key.parentColumns());
-        }
-        IntStream.range(0, rel.width)
-                .filter(column -> rel.mayBeUnknown[column])
-                .forEach(column -> rel.access(List.of(column)));
-    }
-
     /** Only before any speaker has run towards another peer. */
     public void startLate(SortedMap<Tau, Tau> byEdition) {
-        lateStarts.clear();
-        byEdition.forEach((edition, start) ->
-                lateStarts.put(edition, edition.clock() == 0 ? start : Tau.max(start, start(edition, -1))));
-        dateRules();
+        timetable.startLate(byEdition);
+    }
+
+    /** The first edition after a tau that changes this peer's rules, or never. */
+    public Tau editionAfter(Tau tau) {
+        return timetable.editionAfter(tau);
     }
 
     /** Stands for the edition in which an earlier release added a mapping. That is before all that the network has on record. */
     public static Tau oldEditionOf(int mapping) {
         return new Tau(0, mapping, 1);
-    }
-
-    /** From when a mapping that an edition has brought counts for what is sent to a peer. */
-    Tau start(Tau edition, int mapping, int peer) {
-        return edition.isNone() && peer != self
-                ? lateStarts.getOrDefault(oldEditionOf(mapping), edition)
-                : start(edition, peer);
-    }
-
-    /** From when an edition counts for what is sent to a peer. */
-    private Tau start(Tau edition, int peer) {
-        return peer != self && lateStarts.floorEntry(edition) instanceof Map.Entry<Tau, Tau> late
-                ? Tau.max(edition, late.getValue())
-                : edition;
-    }
-
-    private void dateRules() {
-        rules.clear();
-        wiring.all.stream()
-                .flatMap(rule -> Stream.of(from(rule), until(rule)))
-                .filter(stamp -> !stamp.equals(Tau.NEVER))
-                .forEach(stamp -> rules.computeIfAbsent(stamp, this::rulesFrom));
-        rules.computeIfAbsent(Tau.NONE, this::rulesFrom);
-    }
-
-    private Tau from(Wiring.Wired rule) {
-        return start(rule.version().from(), rule.version().number(), rule.peer());
-    }
-
-    private Tau until(Wiring.Wired rule) {
-        return start(rule.version().until(), rule.peer());
-    }
-
-    private Rules rulesFrom(Tau stamp) {
-        Rules running = new Rules(self, rels.size());
-        for (Wiring.Wired rule : wiring.all) {
-            if (stamp.isAtLeast(from(rule)) && stamp.isBefore(until(rule))) {
-                running.add(rule);
-            } else if (rule.version().fate() == Fate.KEPT && stamp.isAtLeast(until(rule))) {
-                running.keep(rule);
-            }
-        }
-        return running;
-    }
-
-    Rules rulesAt(Tau txn) {
-        return requireNonNull(rules.floorEntry(txn)).getValue();
-    }
-
-    /** The first edition after a tau that changes this peer's rules, or never. */
-    public Tau editionAfter(Tau tau) {
-        return Objects.requireNonNullElse(rules.higherKey(tau), Tau.NEVER);
     }
 
     /** Whether an item can have anything to say to its own peer. */

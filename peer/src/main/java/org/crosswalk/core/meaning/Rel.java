@@ -12,119 +12,18 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Atlas;
-import org.crosswalk.core.program.Grants;
-import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.upgrade.names.OldNames;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of item at this peer: a table, the bindings, or the open guards. */
 public final class Rel {
     private static final com.dynatrace.hash4j.hashing.Hasher64 HASH =
             com.dynatrace.hash4j.hashing.Hashing.komihash5_0();
-
-    /** A way to find items: by the whole key, by a prefix of it (number -1), or by the index with this number. */
-    public static final class Access {
-        /** Whether rules use it, and not only constraints. */
-        public boolean isWatched;
-
-        private final Rel rel;
-        private final int[] columns;
-        private final int number;
-        /** For each column a function of its value that is listed instead, or null. */
-        private List<Expression> functions = List.of();
-        /** For an index that is not by columns. */
-        private @Nullable Function<State, List<Value>> lister;
-
-        public Access(Rel rel, int[] columns, int number) {
-            this.rel = rel;
-            this.columns = columns;
-            this.number = number;
-        }
-
-        public Rel rel() {
-            return rel;
-        }
-
-        public int[] columns() {
-            return columns;
-        }
-
-        public int number() {
-            return number;
-        }
-
-        public boolean isKey() {
-            return number < 0 && columns.length == rel.key.length;
-        }
-
-        /** The one entry that follows from the key alone, or null. */
-        public @Nullable List<Value> entryOf(List<Value> key) {
-            Value[] values = new Value[columns.length];
-            for (int i = 0; i < values.length; i++) {
-                if (rel.keyPlace[columns[i]] < 0) {
-                    return null;
-                }
-                values[i] = listed(i, key.get(rel.keyPlace[columns[i]]));
-            }
-            return lister != null ? null : List.of(values);
-        }
-
-        /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
-        public List<List<Value>> entries(List<Value> key, State state) {
-            if (lister != null) {
-                List<Value> listed = lister.apply(state);
-                return listed.isEmpty()
-                        ? List.of()
-                        : listed.stream().map(List::of).toList();
-            }
-            List<List<Value>> all = new ArrayList<>(1);
-            for (Life life : state.lives(rel)) {
-                combine(Merge.of(rel, key, life), new Value[columns.length], 0, all);
-            }
-            return all;
-        }
-
-        /** Whether {@link #entries} has these values, for an item that has been listed under them at some time. */
-        public boolean lists(List<Value> key, State state, List<Value> values) {
-            return entryOf(key) != null
-                    ? !state.lives(rel).isEmpty()
-                    : entries(key, state).contains(values);
-        }
-
-        private void combine(Image row, Value[] values, int at, List<List<Value>> all) {
-            if (at < values.length) {
-                for (Cell cell : row.cells().get(columns[at])) {
-                    values[at] = listed(at, cell.value());
-                    if (!(values[at] instanceof Value.Null)) {
-                        combine(row, values, at + 1, all);
-                    }
-                }
-            } else if (!all.contains(Arrays.asList(values))) {
-                all.add(List.of(values));
-            }
-        }
-
-        private Value listed(int at, Value value) {
-            if (functions.isEmpty() || functions.get(at) == null) {
-                return value;
-            }
-            Value[] slots = new Value[functions.get(at).slots().getFirst() + 1];
-            Arrays.fill(slots, value);
-            return comparable(Match.compute(functions.get(at), slots));
-        }
-
-        /** A value to look for, as it would be listed. */
-        Value probe(int at, Value value) {
-            boolean isPlain = functions.isEmpty() || functions.get(at) == null;
-            return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : comparable(value);
-        }
-    }
 
     public final int index;
     /** The hidden kinds have one without a name. */
@@ -147,20 +46,21 @@ public final class Rel {
     /** Its number in routes. */
     public final int id;
 
-    public boolean isBindings;
+    boolean isBindings;
     /** The UNIQUE columns that say who a row with an invented id is, or null. */
-    public int @Nullable [] naming;
+    int @Nullable [] naming;
 
     @Nullable
     Access byName;
     /** Whether its items have rules that lead to this peer, and to others. */
-    public boolean speaksHere, speaksAbroad;
+    boolean speaksHere, speaksAbroad;
 
     /** It drives a recursion through other peers, to which it therefore speaks in every round. */
-    public boolean isEager;
+    boolean isEager;
 
     final Atlas atlas;
     final Authors authors;
+    final TableTrust trust;
     final int peer;
     /** The columns that rules read, and that those on a cycle read. */
     final boolean[] isRead, isCircling;
@@ -193,10 +93,6 @@ public final class Rel {
     private final List<String> indexes;
 
     private final List<Value> firstDefaults;
-    private final Grants heeded;
-    private final int[] ranks;
-    private final Taint distrusted;
-    private final Grants accepted;
 
     Rel(
             Atlas atlas,
@@ -210,12 +106,8 @@ public final class Rel {
             List<String> indexes) {
         this.names = names;
         this.indexes = new ArrayList<>(indexes);
-        String self = atlas.peerName(peer);
+        trust = new TableTrust(atlas, atlas.peerName(peer), id, table);
         firstDefaults = atlas.numbers.firstDefaults(id);
-        heeded = atlas.trusts.heededAt(self);
-        ranks = id < 0 ? new int[0] : atlas.trusts.ranks(self, table.name());
-        distrusted = id < 0 ? Taint.NONE : atlas.trusts.distrusted(self, table.name());
-        accepted = id < 0 ? Grants.NONE : atlas.trusts.accepted(self, table.name());
         this.atlas = atlas;
         authors = new Authors(atlas);
         this.peer = peer;
@@ -326,7 +218,7 @@ public final class Rel {
 
     Access access(int[] columns, List<Expression> functions, boolean isPrefix) {
         for (Access known : accesses) {
-            if (known.lister == null && Arrays.equals(known.columns, columns) && known.functions.equals(functions)) {
+            if (known.lister == null && Arrays.equals(known.columns(), columns) && known.functions.equals(functions)) {
                 return known;
             }
         }
@@ -346,19 +238,14 @@ public final class Rel {
     public List<String> indexes() {
         return IntStream.range(0, indexes.size())
                 .mapToObj(number ->
-                        accesses.stream().anyMatch(access -> access.number == number) ? indexes.get(number) : "")
+                        accesses.stream().anyMatch(access -> access.number() == number) ? indexes.get(number) : "")
                 .toList();
     }
 
     /** All that decides which rows its events make, if they have only so many columns. A new field that does belongs here. */
     Object reading(int columns) {
         return Arrays.asList(
-                IntStream.range(0, ranks.length)
-                        .filter(peer -> ranks[peer] != 0)
-                        .mapToObj(peer -> List.of(peer, ranks[peer]))
-                        .toList(),
-                distrusted,
-                accepted,
+                trust.settings(),
                 Arrays.toString(naming),
                 isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
                 canMove,
@@ -402,40 +289,6 @@ public final class Rel {
         return column < firstDefaults.size() ? firstDefaults.get(column) : Value.NULL;
     }
 
-    public int rank(Tau author) {
-        return ranks.length == 0
-                ? 0
-                : author.isNone() ? Integer.MIN_VALUE : author.origin() < ranks.length ? ranks[author.origin()] : 0;
-    }
-
-    boolean trusts(Cell cell) {
-        return !cell.taint().meets(distrusted);
-    }
-
-    /** Whether anybody further on may accept the deletes of this transaction's origin. */
-    boolean isHeeded(Tau stamp) {
-        return heeded.covers(stamp);
-    }
-
-    boolean acceptsDeletesOf(Tau stamp) {
-        return accepted.covers(stamp);
-    }
-
-    /** A total order, the strongest first. */
-    int compareStrength(Cell one, Cell other) {
-        int order = other.kind().compareTo(one.kind());
-        order = order != 0 ? order : Boolean.compare(Unknown.BLANK.is(one.value()), Unknown.BLANK.is(other.value()));
-        order = order != 0 ? order : Integer.compare(rank(other.author()), rank(one.author()));
-        order = order != 0 ? order : other.age().compareTo(one.age());
-        order = order != 0 ? order : Boolean.compare(one.route().isCopy, other.route().isCopy);
-        order = order != 0 ? order : one.route().size() - other.route().size();
-        order = order != 0 ? order : one.route().recentSize() - other.route().recentSize();
-        order = order != 0 || one.value().equals(other.value())
-                ? order
-                : Values.text(one.value()).compareTo(Values.text(other.value()));
-        return order != 0 ? order : Integer.compare(one.hashCode(), other.hashCode());
-    }
-
     public int place(int column) {
         return Route.place(id, keyPlace[column] >= 0 ? -1 : column);
     }
@@ -464,7 +317,27 @@ public final class Rel {
         return naming != null && Ints.contains(naming, column);
     }
 
-    boolean beatsInsert(Cell correction, Cell insert) {
-        return trusts(correction) && correction.age().isAfter(insert.age()) && compareStrength(correction, insert) < 0;
+    public int rank(Tau author) {
+        return trust.rank(author);
+    }
+
+    public boolean isBindings() {
+        return isBindings;
+    }
+
+    public boolean isEager() {
+        return isEager;
+    }
+
+    public int @Nullable [] naming() {
+        return naming;
+    }
+
+    public boolean speaksAbroad() {
+        return speaksAbroad;
+    }
+
+    public boolean speaksHere() {
+        return speaksHere;
     }
 }

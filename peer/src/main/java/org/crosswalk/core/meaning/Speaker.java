@@ -23,11 +23,11 @@ public final class Speaker {
     private static final int MOST_TURNS = 3;
 
     /** The births of this item that were deleted at their origin in this transaction. */
-    public Stamps dead = Stamps.NONE;
+    Stamps dead = Stamps.NONE;
     /** The transactions that brought the rows which it has looked up. Provenance does not name them. */
     public final Map<Integer, Stamps> rests = new HashMap<>(4);
     /** A later round of this transaction in which it must be stepped, even if nothing changes; or 0. */
-    public int alarm;
+    int alarm;
 
     final Plan plan;
 
@@ -68,7 +68,7 @@ public final class Speaker {
     /** An item has two speakers: one for the rules that lead to its own peer, and one for the rest. */
     public Speaker(Plan plan, World world, Rel rel, List<Value> key, boolean isLocal, Tau txn) {
         this.plan = plan;
-        rules = plan.rulesAt(txn);
+        rules = plan.timetable.rulesAt(txn);
         this.rel = rel;
         this.key = key;
         this.isLocal = isLocal;
@@ -109,7 +109,7 @@ public final class Speaker {
             speak(claims, superseded(said, earlier), lapses.recalled());
         }
         isUndecided = mayChangeItsMind(before);
-        if (rel.isHeeded(txn)) {
+        if (rel.trust.isHeeded(txn)) {
             isErasing = true;
             speakFor(tables.before(txn));
             isErasing = false;
@@ -343,5 +343,13 @@ public final class Speaker {
     @Nullable
     Given deduction(Given was) {
         return places.get(Deduction.fact(was)) instanceof Integer at ? claims.get(at) : null;
+    }
+
+    public int alarm() {
+        return alarm;
+    }
+
+    public Stamps dead() {
+        return dead;
     }
 }

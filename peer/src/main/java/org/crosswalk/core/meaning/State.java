@@ -33,17 +33,15 @@ public final class State {
     /** A row hears who repeats a claim only while fewer than so many do. */
     public static final int MOST_MEMBERS = 16;
 
-    private static final int MOST_MARKS = 4;
-
     public static final State EMPTY = new State();
 
-    public List<Statement> inputs = List.of();
-    public List<Mark> marks = List.of();
-    public List<Erasure> erasures = List.of();
+    List<Statement> inputs = List.of();
+    List<Mark> marks = List.of();
+    List<Erasure> erasures = List.of();
     /** The transaction of the last input. */
-    public Tau txn = Tau.NONE;
+    Tau txn = Tau.NONE;
     /** The first transaction that deleted a row under this key here, even if it has been undone. */
-    public Tau firstDelete = Tau.NEVER;
+    Tau firstDelete = Tau.NEVER;
     /** The deletes and NULLs of that transaction that are to go on from here. */
     List<Erasure> passing = List.of();
     /** The births that it has deleted at their origin. */
@@ -77,24 +75,7 @@ public final class State {
     }
 
     public State next(Rel rel, Tau tau, long source, int kind, Claim body) {
-        State next = copyFor(rel, tau.txn());
-        Statement old = statementOf(source);
-        switch (kind) {
-            case END -> next.end(rel, old, body);
-            case START -> next.start(old, source == OWN ? body.latest().hash() | Long.MIN_VALUE : source, body);
-            case CHANGE -> next.change(old, source, body);
-            case LEAVE -> next.leave(old, body.member());
-            case UNDO -> next.undo(body.latest());
-            case ERASE -> {
-                next.firstDelete = source == OWN ? Tau.min(firstDelete, next.txn) : firstDelete;
-                next.erase(rel, source == OWN, body);
-            }
-            default -> next.edit(rel, body);
-        }
-        if (!body.exists() && next.inputs.size() > 1) {
-            next.inputs = KeptCorrection.lessRepeated(next.inputs);
-        }
-        return next;
+        return new Transition(rel, copyFor(rel, tau.txn())).apply(source, kind, body);
     }
 
     private State copyFor(Rel rel, Tau nextTxn) {
@@ -118,164 +99,8 @@ public final class State {
         return next;
     }
 
-    /** A delete at the origin ends every copy, also one whose sender is away. */
-    private void end(Rel rel, @Nullable Statement old, Claim body) {
-        boolean buries = body.exists() && body.birth().isSome();
-        inputs = minus(
-                inputs,
-                input -> input.equals(old)
-                        || (buries
-                                && isCopyOf(input.claim(), body.birth())
-                                && input.claim().root().equals(body.root())));
-        if (buries && old != null && !marks.isEmpty()) {
-            marks = minus(
-                    marks,
-                    mark -> mark.cell().isCorrection()
-                            && rel.isCircling[mark.column()]
-                            && correctsOnly(mark, old.claim(), rel));
-        }
-        buried = buries ? buried.with(Stamps.of(body.birth())) : buried;
-    }
-
-    /** Several rows of one table are this row. A correction has gone home to the one whose value it replaced, and is deleted with that. */
-    private boolean correctsOnly(Mark mark, Claim deleted, Rel rel) {
-        Cell replaced = deleted.cell(mark.column());
-        List<Cell> others = inputs.stream()
-                .map(Statement::claim)
-                .filter(claim -> claim.exists()
-                        && !claim.birth().equals(deleted.birth())
-                        && claim.route().equals(deleted.route()))
-                .map(claim -> claim.cell(mark.column()))
-                .filter(Objects::nonNull)
-                .toList();
-        return replaced != null
-                && replaced.age().equals(mark.cell().saw())
-                && !others.isEmpty()
-                && others.stream()
-                        .allMatch(other ->
-                                !other.age().equals(replaced.age()) || rel.compareStrength(replaced, other) < 0);
-    }
-
-    private static boolean isCopyOf(Claim claim, Tau birth) {
-        return claim.birth().equals(birth)
-                && claim.depth() > 0
-                && claim.latest().isSome()
-                && !claim.is(Claim.LINGERS | Claim.MOVED);
-    }
-
-    /** Repeating is no news, unless something else has been said since. */
-    private void start(@Nullable Statement old, long source, Claim body) {
-        if (old == null || body.member().isNone()) {
-            replace(old, Statement.of(source, body));
-            return;
-        }
-        Tau deleted = erasures.stream().map(Erasure::stamp).reduce(firstDelete, Tau::max);
-        if (old.members().size() >= MOST_MEMBERS
-                && old.members().get(old.members().size() - MOST_MEMBERS).isAfter(deleted)) {
-            return;
-        }
-        Tau date = old.claim().member();
-        boolean isNews = body.member().isAfter(date)
-                && (inputs.stream().anyMatch(other -> old.disagreesWith(other.claim(), date.txn()))
-                        || marks.stream()
-                                .anyMatch(mark ->
-                                        old.disagreesWith(mark.asClaim(body.cells().length, Tau.NONE), date.txn())));
-        replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
-    }
-
-    private void change(@Nullable Statement old, long source, Claim body) {
-        if (old != null ? old.claim().birth().equals(body.birth()) : body.is(Claim.OF_PATCH)) {
-            replace(old, Statement.of(source, (old == null ? Claim.NOTHING : old.claim()).with(body)));
-        }
-    }
-
-    /** The last member that is known stands in for those that are not. */
-    private void leave(@Nullable Statement old, Tau member) {
-        if (old != null && old.members().size() > 1) {
-            Stamps rest = old.members().only(other -> !other.equals(member));
-            replace(old, old.with(rest, Tau.min(old.claim().member(), rest.last())));
-        }
-    }
-
-    private void replace(@Nullable Statement old, Statement by) {
-        inputs = plus(old == null ? inputs : minus(inputs, input -> input.source() == old.source()), by);
-    }
-
-    private void undo(Tau stamp) {
-        inputs = minus(inputs, input -> input.isOwn() && input.claim().latest().equals(stamp));
-        marks = minus(marks, mark -> mark.stamp().equals(stamp));
-        erasures = minus(erasures, erasure -> erasure.stamp().equals(stamp));
-    }
-
-    private void erase(Rel rel, boolean isOwn, Claim body) {
-        int column = body.cells().length - 1;
-        Life life = lifeOf(isOwn ? meant(body) : body.birth());
-        if (life == null || (!isOwn && txn.origin() == rel.peer)) {
-            return;
-        }
-        if (isOwn || rel.acceptsDeletesOf(txn)) {
-            for (Tau birth : life.births.stream().toArray(Tau[]::new)) {
-                erasures = plusOnce(
-                        erasures, new Erasure(birth, column, isOwn ? txn.previous() : body.latest(), txn, isOwn));
-            }
-        }
-        if (!body.is(Claim.STAYS_HERE)) {
-            pass(rel, life.birth, column, body.latest());
-        }
-    }
-
-    private void pass(Rel rel, Tau birth, int column, Tau saw) {
-        if (rel.isHeeded(txn)) {
-            passing = plusOnce(passing, new Erasure(birth, column, saw, txn, false));
-        }
-    }
-
-    /** Of a cell's own values it keeps the last, the last NULL, and a few corrections that others had overwritten. An undo brings what it needs. */
-    private void edit(Rel rel, Claim body) {
-        Tau birth = meant(body);
-        for (int c = 0; c < body.cells().length; c++) {
-            Cell cell = body.cell(c);
-            if (cell == null) {
-                continue;
-            }
-            List<Mark> kept = new ArrayList<>(marks.size() + 1);
-            for (Mark mark : marks) {
-                if (!mark.birth().equals(birth)
-                        || mark.column() != c
-                        || mark.stamp().isAfter(cell.causes().last())
-                        || (mark.cell().kind() == Cell.Kind.NULL && cell.kind() != Cell.Kind.NULL)) {
-                    kept.add(mark);
-                } else if (mark.cell().isCorrection()
-                        && cell.saw().isAfter(mark.stamp())
-                        && cell.kind() != Cell.Kind.NULL
-                        && marks.size() < MOST_MARKS * rel.width) {
-                    kept.add(mark);
-                } else if (cell.kind() != Cell.Kind.NULL) {
-                    cell = cell.seeing(mark.cell().saw());
-                }
-            }
-            kept.add(new Mark(birth, c, cell));
-            marks = kept;
-            if (cell.kind() == Cell.Kind.NULL
-                    && cell.age().equals(txn)
-                    && !body.is(Claim.STAYS_HERE)
-                    && lifeOf(birth) instanceof Life life) {
-                pass(rel, life.birth, c, cell.saw());
-            }
-        }
-    }
-
-    /** An older transaction that the author did not know may have given the row another birth. It is then the one of that time. */
-    private Tau meant(Claim edit) {
-        for (int i = 0; i < settled.size() && lifeOf(edit.birth()) == null; i++) {
-            if (settled.get(i).since.isAtMost(edit.latest()) && edit.latest().isBefore(settled.get(i).left)) {
-                return settled.get(i).birth;
-            }
-        }
-        return edit.birth();
-    }
-
-    private @Nullable Life lifeOf(Tau birth) {
+    @Nullable
+    Life lifeOf(Tau birth) {
         for (Life life : settled) {
             if (life.births.has(birth)) {
                 return life;
@@ -392,11 +217,7 @@ public final class State {
         return all;
     }
 
-    private static <T> List<T> plusOnce(List<T> some, T more) {
-        return some.contains(more) ? some : plus(some, more);
-    }
-
-    private static <T> List<T> minus(List<T> some, Predicate<T> goes) {
+    static <T> List<T> minus(List<T> some, Predicate<T> goes) {
         List<T> rest = new ArrayList<>(some);
         rest.removeIf(goes);
         return rest;
@@ -424,5 +245,21 @@ public final class State {
         state.settled = in.list(() -> Life.read(in, state.txn));
         state.firstDelete = in.list(in::tau).stream().findFirst().orElse(Tau.NEVER);
         return state;
+    }
+
+    public Tau firstDelete() {
+        return firstDelete;
+    }
+
+    public List<Statement> inputs() {
+        return inputs;
+    }
+
+    public List<Mark> marks() {
+        return marks;
+    }
+
+    public Tau txn() {
+        return txn;
     }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -96,7 +95,8 @@ public final class Tables {
             parts.sort(Comparator.comparing(part -> part.life().since));
         }
         int stating = parts.size();
-        addEarlierParts(rel, parts, rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : ghosts);
+        new Succession(world, rel)
+                .addEarlierParts(parts, rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : ghosts);
         return merged(rel, parts, stating);
     }
 
@@ -107,90 +107,10 @@ public final class Tables {
                         : Merge.of(rel, parts, stating));
     }
 
-    /** A row keeps the edits of the other spellings that it has shown with, and of the keys that it has had. */
-    private void addEarlierParts(Rel rel, List<Image.Piece> parts, List<Image.Piece> ghosts) {
-        for (int p = 0, present = parts.size(); p < parts.size(); p++) {
-            Life life = parts.get(p).life();
-            for (Image.Piece ghost : p < present || rel.naming != null ? ghosts : List.<Image.Piece>of()) {
-                Life old = ghost.life();
-                boolean isSame = (old.left.isAfter(life.since) && old.since.isBefore(life.left))
-                        || old.births.has(life.birth)
-                        || (old.left.equals(life.since) && rel.naming != null);
-                if (isSame && !old.isDeleted && !ghost.key().equals(parts.get(p).key()) && !contains(parts, ghost)) {
-                    parts.add(ghost);
-                }
-            }
-            for (int i = life.isMoved() ? life.arrivals.size() : -1; i >= 0; i--) {
-                Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
-                if (predecessor(rel, parts.get(p), rel.hasOneRowForABirth ? lastLeft(rel, parts.get(p), came) : came)
-                                instanceof Image.Piece earlier
-                        && !contains(parts, earlier)) {
-                    parts.add(earlier);
-                }
-            }
-        }
-    }
-
     static boolean contains(List<Image.Piece> parts, Image.Piece other) {
         return parts.stream()
                 .anyMatch(part ->
                         part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
-    }
-
-    /** When a row last left another key before it came to this one. That is earlier if it was renamed between two visits. */
-    private Tau lastLeft(Rel rel, Image.Piece moved, Tau came) {
-        Tau last = Tau.NONE;
-        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
-            for (Life old : key.equals(moved.key())
-                    ? List.<Life>of()
-                    : world.state(rel, key).lives(rel)) {
-                boolean isEarlierSelf =
-                        old.left.isBefore(came) && !old.isDeleted && old.route.equals(moved.life().route);
-                last = old.birth.equals(moved.life().birth)
-                                && rel.isListedByBirth(old)
-                                && (isEarlierSelf || old.left.equals(came))
-                        ? Tau.max(last, old.left)
-                        : last;
-            }
-        }
-        return last;
-    }
-
-    /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */
-    Image.@Nullable Piece predecessor(Rel rel, Image.Piece moved, Tau came) {
-        Image.Piece best = null;
-        long most = -1;
-        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
-            for (Life old : key.equals(moved.key())
-                    ? List.<Life>of()
-                    : world.state(rel, key).lives(rel)) {
-                long alike = alike(key, moved.key());
-                if (old.left.equals(came)
-                        && old.birth.equals(moved.life().birth)
-                        && rel.isListedByBirth(old)
-                        && alike >= most) {
-                    best = alike > most ? new Image.Piece(key, old) : null;
-                    most = alike;
-                }
-            }
-        }
-        return best != null && rel.key.length > 1 && hasNearerHeir(rel, best, most) ? null : best;
-    }
-
-    /** So a note on the June sitting does not also enter the August one, when their student gets a new number. */
-    private boolean hasNearerHeir(Rel rel, Image.Piece ghost, long alike) {
-        Life old = ghost.life();
-        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(old.birth))).stream()
-                .filter(key -> !key.equals(ghost.key()) && alike(key, ghost.key()) > alike)
-                .flatMap(key -> world.state(rel, key).lives(rel).stream())
-                .anyMatch(heir ->
-                        heir.birth.equals(old.birth) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
-    }
-
-    private static long alike(List<Value> key, List<Value> other) {
-        return IntStream.range(0, key.size())
-                .filter(i -> key.get(i).equals(other.get(i)))
-                .count();
     }
 
     /** The rows that have had this key, the latest first. */
@@ -219,12 +139,13 @@ public final class Tables {
 
     public Image ghost(Rel rel, Image.Piece ghost) {
         List<Image.Piece> parts = new ArrayList<>(List.of(ghost));
-        addEarlierParts(
-                rel,
-                parts,
-                rel.naming == null
-                        ? List.of()
-                        : ghosts(rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
+        new Succession(world, rel)
+                .addEarlierParts(
+                        parts,
+                        rel.naming == null
+                                ? List.of()
+                                : ghosts(
+                                        rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
         return merged(rel, parts, 1);
     }
 
@@ -283,7 +204,7 @@ public final class Tables {
     }
 
     /** At least the live rows with these values, in a fixed order. */
-    public List<Image> find(Rel.Access access, List<Value> values) {
+    public List<Image> find(Access access, List<Value> values) {
         List<Object> question = List.of(access, values);
         List<Image> rows = found.get(question);
         if (rows == null) {
@@ -294,7 +215,7 @@ public final class Tables {
         return rows;
     }
 
-    private List<Image> search(Rel.Access access, List<Value> values) {
+    private List<Image> search(Access access, List<Value> values) {
         if (access.isKey()) {
             return row(access.rel(), values) instanceof Image row ? List.of(row) : List.of();
         }
@@ -317,7 +238,7 @@ public final class Tables {
         return rows;
     }
 
-    List<List<Value>> keys(Rel.Access access, List<Value> values) {
+    List<List<Value>> keys(Access access, List<Value> values) {
         List<List<Value>> keys = new ArrayList<>();
         for (List<Value> spelling : spellings(access.rel(), access.columns(), values)) {
             keys.addAll(world.find(access, spelling));
@@ -327,7 +248,7 @@ public final class Tables {
 
     /** The parent with these values that lost its support last, unless it was deleted here; or null. */
     @Nullable
-    Image lingering(Rel.Access access, List<Value> values) {
+    Image lingering(Access access, List<Value> values) {
         Image latest = null;
         for (List<Value> key : access.isKey() ? List.of(values) : keys(access, values)) {
             List<Image.Piece> ghosts = row(access.rel(), key) == null ? ghosts(access.rel(), key) : List.of();

@@ -79,7 +79,8 @@ final class Translation {
                 boolean isPast = loser.kind() == Cell.Kind.REPLACED
                         && front.getFirst()
                                 .age()
-                                .isBefore(speaker.plan.start(rule.changed, rule.version.number(), target.peer))
+                                .isBefore(
+                                        speaker.plan.timetable.start(rule.changed, rule.version.number(), target.peer))
                         && front.getFirst().taint().isEmpty();
                 if (!isPast && Boolean.TRUE.equals(match.passes(terms.slots(instead)))) {
                     results = State.plus(results, of(formula, instead));

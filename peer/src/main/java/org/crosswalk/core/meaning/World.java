@@ -9,8 +9,8 @@ import org.crosswalk.model.value.Value;
 public interface World {
     State state(Rel rel, List<Value> key);
 
-    /** The keys of exactly those items that {@link Rel.Access#entries} lists under these values, in any order. */
-    List<List<Value>> find(Rel.Access access, List<Value> values);
+    /** The keys of exactly those items that {@link Access#entries} lists under these values, in any order. */
+    List<List<Value>> find(Access access, List<Value> values);
 
     /** As it was just before this transaction. */
     World before(Tau txn);

@@ -22,7 +22,7 @@ public record EnteredValues(Plan plan, Store store) {
         List<Entered> all = new ArrayList<>();
         if (store.get(Space.LOG.key().tau(stamp).toBytes()) instanceof byte[] entry) {
             Change.readLogged(plan, stamp, entry).stream()
-                    .filter(change -> change.rel.hasRows && !change.rel.isBindings)
+                    .filter(change -> change.rel.hasRows && !change.rel.isBindings())
                     .forEach(change -> add(change, all));
         }
         return all;

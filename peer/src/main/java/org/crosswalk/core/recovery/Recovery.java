@@ -330,7 +330,7 @@ public final class Recovery {
         for (; speakingTable < tables.size(); speakingTable++) {
             Rel table = tables.get(speakingTable);
             List<Row> page =
-                    table.speaksAbroad ? layers.replay().rows.page(table, lastSpeaker, SPEAKERS_AT_ONCE) : List.of();
+                    table.speaksAbroad() ? layers.replay().rows.page(table, lastSpeaker, SPEAKERS_AT_ONCE) : List.of();
             lastSpeaker = page.isEmpty() ? null : page.getLast().id;
             if (!page.isEmpty()) {
                 worker.speak(layers.replay().fromTheStart(page));

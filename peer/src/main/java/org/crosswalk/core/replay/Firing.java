@@ -141,7 +141,7 @@ public final class Firing {
             Rerun rerun = new Rerun(replay, row, side, this::restOn);
             rerun.run(cause.from, horizon(row), isWary(row));
             int rewritten = rerun.store((peer, change) -> send(row, peer, change.causedBy(cause.edit)));
-            slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager ? 0 : rewritten);
+            slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
             leave(speaker, rerun, cause.edit);
             if (rerun.siblings().isEmpty()) {
@@ -152,14 +152,14 @@ public final class Firing {
 
         /** A recursion sends its losses first, whatever their tau. So it waits for a lull, and not for the horizon. */
         private Tau horizon(Row row) {
-            return row.rel.isEager ? Tau.NEVER : replay.paced.contains(row.id) ? bounds.ofPaced() : bounds.ofAll();
+            return row.rel.isEager() ? Tau.NEVER : replay.paced.contains(row.id) ? bounds.ofPaced() : bounds.ofAll();
         }
 
         private boolean isWary(Row row) {
             if (followsLull) {
                 replay.wary.remove(row.id);
             }
-            return row.rel.isEager && replay.wary.contains(row.id);
+            return row.rel.isEager() && replay.wary.contains(row.id);
         }
 
         private void leave(Key speaker, Rerun rerun, int edit) {

@@ -57,7 +57,7 @@ final class Inputs {
     }
 
     private static Tau firstDelete(Row row) {
-        Tau first = row.base.firstDelete;
+        Tau first = row.base.firstDelete();
         for (Event event : row.events) {
             first = isOwnDelete(event) && event.stands() ? Tau.min(first, event.tau.txn()) : first;
         }
@@ -67,7 +67,7 @@ final class Inputs {
     /** In a recovery, an own delete can come after the members that followed it. */
     private void hearLaterMembers(Row row, Tau deleted, long serial) {
         Tau known = firstDelete(row);
-        for (Statement input : row.state().inputs) {
+        for (Statement input : row.state().inputs()) {
             if (deleted.isBefore(known) && input.members().size() > 0) {
                 Counted counted = new Counted(row, (int) (input.source() >> 32), input.said());
                 counted.tell(

@@ -2,6 +2,7 @@ package org.crosswalk.core.replay;
 
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
@@ -42,20 +43,20 @@ final class Occurrences {
     }
 
     /** Whether an index has had an entry. */
-    boolean isListed(Rel.Access index) {
+    boolean isListed(Access index) {
         return has(index.rel(), LISTED, index.number());
     }
 
-    void noteListed(Rel.Access index) {
+    void noteListed(Access index) {
         note(index.rel(), LISTED, index.number());
     }
 
     /** Whether a speaker has read by this access. All prefixes of the key count as one. */
-    boolean isLookedUp(Rel.Access access) {
+    boolean isLookedUp(Access access) {
         return has(access.rel(), LOOKED_UP, bitOf(access));
     }
 
-    void noteLookUp(Rel.Access access) {
+    void noteLookUp(Access access) {
         note(access.rel(), LOOKED_UP, bitOf(access));
     }
 
@@ -68,7 +69,7 @@ final class Occurrences {
         note(rel, MOVED, 0);
     }
 
-    private static int bitOf(Rel.Access access) {
+    private static int bitOf(Access access) {
         return access.isKey() ? 0 : access.number() + 2;
     }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.World;
@@ -124,7 +125,7 @@ final class Reading {
         }
 
         @Override
-        public List<List<Value>> find(Rel.Access access, List<Value> values) {
+        public List<List<Value>> find(Access access, List<Value> values) {
             Key entry = Rows.entry(access, values);
             rows.occurrences.noteLookUp(access);
             note(entry.hash());

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Batch;
@@ -146,11 +146,11 @@ public final class Replay {
     /** Steps these items' speakers again, and those that have guessed, from an edition's stamp on. */
     public Firing step(List<Key> items, Tau from, Supplier<Filing> filings) {
         Firing local = new Firing(this, Side.LOCAL);
-        items.stream().filter(item -> rows.get(item).rel.speaksHere).forEach(item -> local.wake(item, from, 0));
+        items.stream().filter(item -> rows.get(item).rel.speaksHere()).forEach(item -> local.wake(item, from, 0));
         readers.wake(Readers.GUESSES, speaker -> local.wake(speaker, from, 0), _ -> {});
         Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
         Firing remote = apply(said.changes().getOrDefault(plan.self, List.of()), filings);
-        items.stream().filter(item -> rows.get(item).rel.speaksAbroad).forEach(item -> remote.wake(item, from, 0));
+        items.stream().filter(item -> rows.get(item).rel.speaksAbroad()).forEach(item -> remote.wake(item, from, 0));
         remote.wakeReaders(Readers.GUESSES, from, 0, Firing.ALL_TABLES);
         return remote;
     }
@@ -173,12 +173,12 @@ public final class Replay {
         }
         List<State> states = new ArrayList<>(review.had());
         states.addAll(review.has());
-        for (int i = 0; row.rel.speaksHere && i < states.size(); i++) {
+        for (int i = 0; row.rel.speaksHere() && i < states.size(); i++) {
             if (plan.speaksHere(row.rel, row.key, states.get(i))) {
                 local.wake(row.id, from, edit);
             }
         }
-        if (row.rel.speaksAbroad) {
+        if (row.rel.speaksAbroad()) {
             remote.wake(row.id, from, edit);
         }
         for (long slot : slots(row, states)) {
@@ -192,7 +192,7 @@ public final class Replay {
     /** Under which slots a speaker may have read an item in one of these states. */
     Set<Long> slots(Row row, List<State> states) {
         Set<Long> slots = new LinkedHashSet<>(2);
-        for (Rel.Access access : row.rel.accesses) {
+        for (Access access : row.rel.accesses) {
             if (access.isWatched && rows.occurrences.isLookedUp(access)) {
                 for (State state : states) {
                     access.entries(row.key, state)

@@ -81,7 +81,7 @@ final class Rerun {
         settled = old.getFirst().said().settled();
         for (Tau next = from; !next.equals(Tau.NEVER); ) {
             replay.steps++;
-            next = step(side == Side.LOCAL || speaker.rel.isEager ? next : next.endOfHop(), horizon, isWary);
+            next = step(side == Side.LOCAL || speaker.rel.isEager() ? next : next.endOfHop(), horizon, isWary);
         }
         keepUnconfirmed();
     }
@@ -97,8 +97,8 @@ final class Rerun {
         Speaker step =
                 new Speaker(replay.plan, reading.at(now), speaker.rel, speaker.key, side == Side.LOCAL, now.txn());
         Said said = step.step(settled, last, now.round());
-        said = speaker.rel.isEager && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
-        Saying saying = said.equals(last) ? null : new Saying(now, said, step.dead, null);
+        said = speaker.rel.isEager() && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
+        Saying saying = said.equals(last) ? null : new Saying(now, said, step.dead(), null);
         Saying same = stored != null && stored.tau().equals(now) ? stored : null;
         if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {
             stoppedAt = now;
@@ -110,7 +110,7 @@ final class Rerun {
             step.rests.forEach(rests);
         }
         Tau next = Tau.min(reading.nextNews(), replay.plan.editionAfter(now));
-        return step.alarm == 0 ? next : Tau.min(next, now.inRound(step.alarm));
+        return step.alarm() == 0 ? next : Tau.min(next, now.inRound(step.alarm()));
     }
 
     private static List<Object> events(@Nullable Saying saying, Saying earlier) {

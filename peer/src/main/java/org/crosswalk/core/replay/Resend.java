@@ -44,7 +44,7 @@ public final class Resend {
         Slice slice = new Slice();
         for (long until = replay.steps + rows; !isDone() && replay.steps < until; ) {
             Rel rel = replay.plan.rels.get(table);
-            List<Row> page = rel.speaksAbroad ? replay.rows.page(rel, lastDone, PAGE) : List.of();
+            List<Row> page = rel.speaksAbroad() ? replay.rows.page(rel, lastDone, PAGE) : List.of();
             for (int i = 0; i < page.size() && replay.steps < until; i++) {
                 repeat(page.get(i), slice);
                 lastDone = page.get(i).id;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
@@ -78,7 +79,7 @@ public final class Rows {
         return occurrences.hasSpelling(rel, key);
     }
 
-    public boolean isEmpty(Rel.Access access) {
+    public boolean isEmpty(Access access) {
         return access.number() >= 0 && !occurrences.isListed(access);
     }
 
@@ -101,7 +102,7 @@ public final class Rows {
     }
 
     /** What the keys of all items with these values begin with. */
-    static Key entry(Rel.Access access, List<Value> values) {
+    static Key entry(Access access, List<Value> values) {
         Encoder out = (access.number() < 0 ? Space.ROW : Space.INDEX).key().number(access.rel().index);
         return new Key((access.number() < 0 ? out : out.number(access.number()))
                 .tuple(values)
@@ -157,7 +158,7 @@ public final class Rows {
     }
 
     /** Up to so many rows that may have these values, after the given row. */
-    public List<Row> find(Rel.Access access, List<Value> values, @Nullable Key after, int limit) {
+    public List<Row> find(Access access, List<Value> values, @Nullable Key after, int limit) {
         if (access.isKey()) {
             return after == null && mayHave(access.rel(), values) ? List.of(get(access.rel(), values)) : List.of();
         }
@@ -168,13 +169,13 @@ public final class Rows {
      * What every {@link World} answers from: the rows that are listed under these values in the state in which it sees them.
      * The stored index has more, and which those are depends on the order of arrival.
      */
-    List<Row> listed(Rel.Access access, List<Value> values, Function<Row, State> seen) {
+    List<Row> listed(Access access, List<Value> values, Function<Row, State> seen) {
         List<Row> rows = new ArrayList<>(find(access, values, null, Integer.MAX_VALUE));
         rows.removeIf(row -> !access.lists(row.key, seen.apply(row), values));
         return rows;
     }
 
-    public List<List<Value>> keys(Rel.Access access, List<Value> values, Function<Row, State> seen) {
+    public List<List<Value>> keys(Access access, List<Value> values, Function<Row, State> seen) {
         List<Row> all = isEmpty(access) ? List.of() : listed(access, values, seen);
         return all.isEmpty() ? List.of() : all.stream().map(row -> row.key).toList();
     }
@@ -188,7 +189,7 @@ public final class Rows {
             }
 
             @Override
-            public List<List<Value>> find(Rel.Access access, List<Value> values) {
+            public List<List<Value>> find(Access access, List<Value> values) {
                 return keys(access, values, Row::state);
             }
 
@@ -200,7 +201,7 @@ public final class Rows {
     }
 
     /** Short entries that were read whole are remembered. */
-    private List<Row> find(Rel.Access access, Key entry, @Nullable Key after, int limit) {
+    private List<Row> find(Access access, Key entry, @Nullable Key after, int limit) {
         boolean isWhole = after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0);
         if (isWhole && found.get(entry) instanceof List<Key> known) {
             List<Row> rows = new ArrayList<>(known.size());
@@ -242,7 +243,7 @@ public final class Rows {
         unwritten.clear();
         List<Row> page = new ArrayList<>();
         Encoder prefix = new Encoder()
-                .raw(entry(new Rel.Access(rel, new int[0], -1), List.of()).bytes());
+                .raw(entry(new Access(rel, new int[0], -1), List.of()).bytes());
         long[] bytes = {0};
         batch.scan(
                 prefix,
@@ -270,7 +271,7 @@ public final class Rows {
             row.isStored = true;
             unwritten.add(row);
             occurrences.noteSpelling(row.rel, row.key);
-            for (Rel.Access access : row.rel.accesses) {
+            for (Access access : row.rel.accesses) {
                 if (access.entryOf(row.key) instanceof List<Value> values) {
                     index(row, access, values);
                 }
@@ -278,7 +279,7 @@ public final class Rows {
         }
     }
 
-    public void index(Row row, Rel.Access access, List<Value> values) {
+    public void index(Row row, Access access, List<Value> values) {
         Key entry = entry(access, values);
         found.remove(entry);
         if (access.number() < 0) {
@@ -291,7 +292,7 @@ public final class Rows {
 
     /** Lists the row under the values outside its key that it takes in these states. */
     void index(Row row, State before, List<State> states) {
-        for (Rel.Access access : row.rel.accesses) {
+        for (Access access : row.rel.accesses) {
             if (access.number() < 0 || states.isEmpty() || access.entryOf(row.key) != null) {
                 continue;
             }
@@ -317,7 +318,7 @@ public final class Rows {
                 row,
                 State.EMPTY,
                 row.events.stream().map(event -> row.stateAt(event.tau)).toList());
-        for (Rel.Access access : row.rel.accesses) {
+        for (Access access : row.rel.accesses) {
             if (access.number() >= 0 && access.entryOf(row.key) instanceof List<Value> values) {
                 index(row, access, values);
             }

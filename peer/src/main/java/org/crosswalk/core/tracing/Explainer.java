@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.boundary.Conflicts;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -69,13 +70,13 @@ public final class Explainer {
     /** Nothing can have lost in a row with one value for each cell. Of items that merge, only the one that shows is told. */
     private boolean mayBeContested(Row row) {
         if (visibility.state(row).live(row.rel) == null) {
-            return !visibility.state(row).marks.isEmpty()
-                    || visibility.state(row).lives(row.rel).stream().anyMatch(life -> life.isHidden);
+            return !visibility.state(row).marks().isEmpty()
+                    || visibility.state(row).lives(row.rel).stream().anyMatch(life -> life.isHidden());
         }
         return visibility.view(row) != null
                 && visibility.tables().row(row.rel, row.key) instanceof Image image
                 && (image.cells().stream().anyMatch(cells -> cells.size() > 1)
-                        || !visibility.state(row).marks.isEmpty());
+                        || !visibility.state(row).marks().isEmpty());
     }
 
     /** With the requests that this peer and a restored copy of it have both committed. */
@@ -92,7 +93,7 @@ public final class Explainer {
     /** The rows with an own correction that has found no row. */
     public Status.Rows orphans() {
         List<String> keys = new ArrayList<>();
-        for (Rel.Access access : plan.strays) {
+        for (Access access : plan.strays) {
             for (Row row : rows.find(access, List.of(Value.NULL), null, Integer.MAX_VALUE)) {
                 if (!RowHistory.orphans(traced, row).isEmpty()) {
                     keys.add(row.rel.table.describe(row.rel.table.key(), row.key));

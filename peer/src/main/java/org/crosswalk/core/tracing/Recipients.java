@@ -46,8 +46,8 @@ final class Recipients {
         // What an item had said of a row that was then deleted here has been taken back.
         Tau deleted = speaker.state().lives(speaker.rel).stream()
                 .findFirst()
-                .filter(life -> life.isHidden)
-                .map(life -> life.left)
+                .filter(life -> life.isHidden())
+                .map(life -> life.left())
                 .orElse(Tau.NONE);
         for (Retrospect.Sent sent : traced.retrospect().sentSince(speaker, false, txn)) {
             Change change = sent.change();

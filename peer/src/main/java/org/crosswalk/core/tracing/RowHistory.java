@@ -79,7 +79,7 @@ final class RowHistory {
         }
         List<Image.Piece> ghosts = shown.ghosts(rel, key);
         for (Image.Piece ghost : ghosts) {
-            if (ghost.life().isHidden || (live == null && ghost.equals(ghosts.getFirst()))) {
+            if (ghost.life().isHidden() || (live == null && ghost.equals(ghosts.getFirst()))) {
                 addGhost(shown.ghost(rel, ghost));
             }
         }
@@ -127,7 +127,7 @@ final class RowHistory {
                 .reduce(Tau.NONE, Tau::max);
         return Stream.concat(
                         row.witnesses().stream().map(Image.Witness::claim),
-                        row.parts().stream().flatMap(part -> part.life().patches.stream()))
+                        row.parts().stream().flatMap(part -> part.life().patches().stream()))
                 .flatMap(claim -> Authorship.cells(claim, column))
                 .filter(cell -> cell.kind() == Cell.Kind.ENTERED
                         && cell.route().size() > 1
@@ -137,17 +137,17 @@ final class RowHistory {
 
     private void addGhost(Image ghost) {
         Life life = ghost.life();
-        String by = plan.name(life.left);
+        String by = plan.name(life.left());
         String how = traced.heirOf(rel, life).isPresent()
                 ? " renamed it"
-                : life.isDeleted ? " deleted it" : " deleted or changed what it was made from";
-        Fate gone = new Fate(life.isHidden ? Explanation.State.OVERRIDDEN : Explanation.State.REMOVED, by, by + how);
-        Fate cameLater = life.isHidden ? new Fate(Explanation.State.HIDDEN, by, by + how) : gone;
+                : life.isDeleted() ? " deleted it" : " deleted or changed what it was made from";
+        Fate gone = new Fate(life.isHidden() ? Explanation.State.OVERRIDDEN : Explanation.State.REMOVED, by, by + how);
+        Fate cameLater = life.isHidden() ? new Fate(Explanation.State.HIDDEN, by, by + how) : gone;
         addSupports(ghost, gone, gone);
         valueColumns()
                 .forEach(column -> ghost.cells()
                         .get(column)
-                        .forEach(cell -> add(ghost, column, cell, cell.age().isAfter(life.left) ? cameLater : gone)));
+                        .forEach(cell -> add(ghost, column, cell, cell.age().isAfter(life.left()) ? cameLater : gone)));
     }
 
     private void addSupports(Image row, Fate ofFirst, Fate ofOthers) {
@@ -237,7 +237,7 @@ final class RowHistory {
 
     /** What nobody has entered, such as a placeholder parent, goes with the transaction that began the row. */
     private void add(Image row, int column, Cell cell, Fate fate) {
-        add(column, cell, cell.author().clock() > 1 ? cell.author() : row.life().since, fate);
+        add(column, cell, cell.author().clock() > 1 ? cell.author() : row.life().since(), fate);
     }
 
     /** The copies of one value are told once. */

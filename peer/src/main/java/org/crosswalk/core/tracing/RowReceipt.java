@@ -72,7 +72,7 @@ final class RowReceipt {
                 .flatMap(ghost -> traced.heirOf(rel, ghost))
                 .orElse(item)
                 .key);
-        shown = rel.isBindings ? null : traced.visibility().tables().row(rel, key);
+        shown = rel.isBindings() ? null : traced.visibility().tables().row(rel, key);
     }
 
     private void addEntries(Event event) {
@@ -87,7 +87,7 @@ final class RowReceipt {
     private Optional<Life> ghostOf(Entry entry) {
         Claim body = entry.event.body;
         return traced.visibility().state(item).lives(rel).stream()
-                .filter(life -> life.births.has(body.birth().isSome() ? body.birth() : body.member()))
+                .filter(life -> life.births().has(body.birth().isSome() ? body.birth() : body.member()))
                 .findFirst()
                 .filter(life -> !life.isLive());
     }
@@ -98,7 +98,7 @@ final class RowReceipt {
         if (shown == null && !entries.isEmpty() && item.shownBase != item.base) {
             traced.rows().reach(item, Tau.NONE);
         }
-        Stream<Event> needed = shown != null || entries.isEmpty() || rel.isBindings
+        Stream<Event> needed = shown != null || entries.isEmpty() || rel.isBindings()
                 ? entries.stream().filter(entry -> !hasShown(entry)).map(Entry::event)
                 : item.events.reversed().stream()
                         .filter(event ->
@@ -127,7 +127,8 @@ final class RowReceipt {
     }
 
     private boolean hasLeftByAnother(Life ghost) {
-        return ghost.left.origin() != txn.origin() && traced.heirOf(rel, ghost).isEmpty();
+        return ghost.left().origin() != txn.origin()
+                && traced.heirOf(rel, ghost).isEmpty();
     }
 
     /** The peers whose rows it has deleted here. */
@@ -135,7 +136,7 @@ final class RowReceipt {
         return events.stream()
                 .filter(event -> event.kind == State.ERASE && event.source == State.OWN)
                 .flatMap(_ -> Stream.ofNullable(item.stateAt(txn.previous()).live(rel)))
-                .flatMap(life -> life.statements.stream())
+                .flatMap(life -> life.statements().stream())
                 .map(statement -> statement.claim().root())
                 .filter(root -> root.isSome() && root.origin() != txn.origin())
                 .map(root -> traced.plan().peerName(root.origin()));
@@ -151,7 +152,7 @@ final class RowReceipt {
 
     /** Its values that do not show, and then those that its insert has displaced. */
     List<Loss> losses() {
-        if (entries.isEmpty() || rel.isBindings) {
+        if (entries.isEmpty() || rel.isBindings()) {
             return entries.stream().flatMap(entry -> lostFill(entry).stream()).toList();
         }
         Explanation row = RowHistory.explain(traced, sources, rel, key);
@@ -193,9 +194,9 @@ final class RowReceipt {
 
     /** A correction whose row was deleted here, or that has left its cell with nothing later in its place. */
     private Optional<Loss> gone(Entry entry) {
-        Optional<Life> deleted = ghostOf(entry).filter(ghost -> ghost.isDeleted && hasLeftByAnother(ghost));
+        Optional<Life> deleted = ghostOf(entry).filter(ghost -> ghost.isDeleted() && hasLeftByAnother(ghost));
         if (deleted.isPresent() || shown == null) {
-            return deleted.map(ghost -> removed(entry, ghost.left, " has deleted the row that it was made in"));
+            return deleted.map(ghost -> removed(entry, ghost.left(), " has deleted the row that it was made in"));
         }
         boolean isSucceeded = shown.winner(entry.column).value().equals(entry.cell.value())
                 || shown.cells().get(entry.column).stream()
@@ -214,7 +215,7 @@ final class RowReceipt {
     private Optional<Loss> emptied(Entry entry) {
         Map<Integer, Mapping> emptying = new TreeMap<>();
         Set<Integer> reached = new HashSet<>();
-        if (rel.speaksAbroad) {
+        if (rel.speaksAbroad()) {
             traced.retrospect().stepAgain(item, false, PRESENT, new Observer() {
                 @Override
                 public void gives(Given given, Target target, Image[] rows) {
@@ -271,7 +272,7 @@ final class RowReceipt {
         Source source = sources.of(List.of(item), entry.column, entry.cell, txn, fate);
         return new Loss(
                 rel.table,
-                rel.isBindings ? item.key : key,
+                rel.isBindings() ? item.key : key,
                 rel.table.columns().get(entry.column).name(),
                 source,
                 null,

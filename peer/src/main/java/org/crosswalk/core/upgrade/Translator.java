@@ -202,13 +202,13 @@ final class Translator {
             }
             Tau birth = event.body().birth();
             if (birth.isSome()
-                    && !rel.isBindings
+                    && !rel.isBindings()
                     && !events.isLookedUp(item)
                     && !needsLookUp(event.body().cells())) {
                 changes.add(Change.own(rel, item.key(), stamp, event.kind(), event.body(), edit));
                 return;
             }
-            Tau asOf = birth.isNone() || rel.isBindings ? event.stamp() : birth.txn();
+            Tau asOf = birth.isNone() || rel.isBindings() ? event.stamp() : birth.txn();
             KeyedEdit keyed = new KeyedEdit(rel, item.key(), asOf, event.seen(), event.kind(), event.body());
             List<Value> key = List.of(new Value.Int(stamp.clock()), new Value.Int(changes.size()));
             changes.add(Change.own(plan.keyedEdits, key, stamp, State.START, keyed.asClaim(stamp), edit));

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -58,7 +59,7 @@ final class Blame {
 
     /** The items that may have been the parent with these values. */
     List<Row> formerParents(Columns parent, Value[] values) {
-        Rel.Access access = parent.access();
+        Access access = parent.access();
         return related.everSpelled(parent.rel(), access.columns(), Constraints.probe(parent, values)).stream()
                 .flatMap(spelling -> access.isKey()
                         ? Stream.of(rows.get(parent.rel(), spelling))
@@ -94,7 +95,7 @@ final class Blame {
             rows.reach(item, image == null || image.witnesses().size() > 1 ? Tau.NONE : Tau.NEVER);
             do {
                 for (Event event : item.events) {
-                    boolean counts = item.rel.isBindings
+                    boolean counts = item.rel.isBindings()
                             ? event.feed() != 1
                             : image == null ? ends(event) : gives(event, image, columns);
                     found = counts ? worse(found, writer(item, event, image != null, false)) : found;
@@ -132,9 +133,10 @@ final class Blame {
     /** Since whom a row has had its values in these columns: a fill, the last update, or else the first insert that still counts. */
     Tau claimant(Row row, int[] columns) {
         Image image = requireNonNull(visibility.tables().row(row.rel, row.key));
-        List<Cell> offers = row.rel.naming == null
+        List<Cell> offers = row.rel.naming() == null
                         || !Arrays.equals(
-                                row.rel.naming, Arrays.stream(columns).sorted().toArray())
+                                row.rel.naming(),
+                                Arrays.stream(columns).sorted().toArray())
                         || !Unknown.canBeBound(row.key.getFirst())
                 ? List.of()
                 : visibility.tables().binding.offers(visibility.tables().binding.local(row.key.getFirst()));

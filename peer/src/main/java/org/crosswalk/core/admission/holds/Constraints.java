@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The schema's rules, and the visible rows that have given values. */
 public final class Constraints {
     /** Some columns of a table: its key, a UNIQUE rule, or a foreign key. */
-    public record Columns(Rel rel, int[] columns, Rel.Access access, long id) {
+    public record Columns(Rel rel, int[] columns, Access access, long id) {
         /** Null if one is NULL. */
         public Value @Nullable [] of(Value @Nullable [] row) {
             if (row == null) {

@@ -206,15 +206,15 @@ final class FaultFinder {
     /** What has come back of a row that an own transaction takes away will go too, unless it has been edited here. */
     private boolean isOnlyEcho(Row child, Row parent) {
         Image image = requireNonNull(visibility.tables().row(child.rel, child.key));
-        return parent.stateAt(parent.state().txn.previous()).live(parent.rel) instanceof Life gone
-                && image.parts().stream().allMatch(part -> part.life().marks.isEmpty())
+        return parent.stateAt(parent.state().txn().previous()).live(parent.rel) instanceof Life gone
+                && image.parts().stream().allMatch(part -> part.life().marks().isEmpty())
                 && image.witnesses().stream().allMatch(witness -> isEchoOf(witness.claim(), gone, parent.rel));
     }
 
     private static boolean isEchoOf(Claim support, Life gone, Rel table) {
-        return (gone.births.has(support.birth()) && support.route().touches(table.id))
+        return (gone.births().has(support.birth()) && support.route().touches(table.id))
                 || (support.depth() > 0
-                        && gone.statements.stream()
+                        && gone.statements().stream()
                                 .anyMatch(own ->
                                         own.isOwn() && own.claim().latest().equals(support.latest())));
     }
@@ -228,7 +228,7 @@ final class FaultFinder {
                 && Arrays.stream(columns)
                         .allMatch(column -> image.winner(column).route().size() > 1)
                 && shown.ghosts(reference.parent().rel(), image.at(columns)).stream()
-                        .noneMatch(ghost -> ghost.life().isDeleted)
+                        .noneMatch(ghost -> ghost.life().isDeleted())
                 && visibility.isRemote(blame.writer(child, columns));
     }
 }

@@ -41,7 +41,7 @@ final class HeldWith {
             return true;
         }
         boolean givesValues = (event.kind == State.START || event.kind == State.CHANGE) && event.body.isForReaders();
-        if (row.rel.isBindings || !givesValues || !mayHaveHeldBefore(row, event, visibility)) {
+        if (row.rel.isBindings() || !givesValues || !mayHaveHeldBefore(row, event, visibility)) {
             return false;
         }
         Life visible = shown.live(row.rel);
@@ -58,7 +58,7 @@ final class HeldWith {
     private static boolean followsOwnInsert(Row row, State shown, Event event, Visibility visibility) {
         Tau insert = event.body.birth().txn();
         return event.kind == State.EDIT
-                && !row.rel.isBindings
+                && !row.rel.isBindings()
                 && insert.origin() == event.txn.origin()
                 && visibility.isHeld(insert)
                 && updatesHiddenRow(
@@ -78,16 +78,16 @@ final class HeldWith {
 
     private static boolean takesKeptKey(Event start, @Nullable Life visible, @Nullable Life before) {
         return visible != null
-                && !visible.births.has(start.body.birth())
-                && (before == null || !before.births.has(visible.birth))
-                && visible.since.isBefore(start.tau.txn());
+                && !visible.births().has(start.body.birth())
+                && (before == null || !before.births().has(visible.birth()))
+                && visible.since().isBefore(start.tau.txn());
     }
 
     @SuppressWarnings("ReferenceEquality") // GONE is a marker.
     private static boolean updatesHiddenRow(Event event, @Nullable Life visible, @Nullable Life before) {
         return before != null
-                && (visible == null || !visible.births.any(before.births::has))
+                && (visible == null || !visible.births().any(before.births()::has))
                 && Arrays.stream(event.body.cells()).anyMatch(cell -> cell != null && cell != Cell.GONE)
-                && (event.body.birth().isNone() || before.births.has(event.body.birth()));
+                && (event.body.birth().isNone() || before.births().has(event.body.birth()));
     }
 }

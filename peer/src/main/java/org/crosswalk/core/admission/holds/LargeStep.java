@@ -215,7 +215,7 @@ final class LargeStep {
     /** All under which the item shows, would show, or has been seen to do either. */
     private List<RowAddress> addresses(TrialRow item) {
         Row row = item.row;
-        if (row.rel.isBindings) {
+        if (row.rel.isBindings()) {
             return List.of();
         }
         Set<List<Value>> others = new LinkedHashSet<>(prepared.draft().otherKeys(row.id));

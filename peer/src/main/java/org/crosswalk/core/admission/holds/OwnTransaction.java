@@ -43,8 +43,8 @@ record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
      */
     private Outcome.@Nullable Refused refusalOfEdit(Row row, Tau birth) {
         for (Life life : row.state().lives(row.rel)) {
-            Tau own = (life.isLive() ? life.birth : life.left).txn();
-            if (life.birth.equals(birth)
+            Tau own = (life.isLive() ? life.birth() : life.left()).txn();
+            if (life.birth().equals(birth)
                     && own.origin() == stamp.origin()
                     && standing.get(own) instanceof Hold hold
                     && !(life.isLive() && touchesCause(hold))) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -25,7 +26,7 @@ final class RelatedRows {
     private final Rows rows;
     private final Visibility visibility;
     /** One index for each column that can hold a placeholder. */
-    private final List<Rel.Access> mentions;
+    private final List<Access> mentions;
 
     private Map<Value, List<Value>> same = new HashMap<>();
 
@@ -38,14 +39,14 @@ final class RelatedRows {
 
     /** {@code seen} are the values whose rows were given before. */
     void forEach(Row row, Set<Value> seen, Consumer<Row> visitor) {
-        if (row.rel.isBindings || mayVoidAFill(row)) {
+        if (row.rel.isBindings() || mayVoidAFill(row)) {
             for (Value value : seen.contains(row.key.getFirst()) ? List.<Value>of() : everSame(row.key.getFirst())) {
                 seen.add(value);
                 mentions.forEach(access -> rows.find(access, List.of(value), null, Integer.MAX_VALUE)
                         .forEach(visitor));
             }
         }
-        if (!row.rel.isBindings) {
+        if (!row.rel.isBindings()) {
             spellings(row).forEach(visitor);
             movedWith(row).forEach(moved -> spellings(moved).forEach(visitor));
         }
@@ -85,7 +86,7 @@ final class RelatedRows {
         Set<Tau> births = new HashSet<>();
         if (rows.hasMoves(row.rel)) {
             row.events.forEach(event -> births.add(event.body.birth()));
-            row.state().lives(row.rel).forEach(life -> births.add(life.birth));
+            row.state().lives(row.rel).forEach(life -> births.add(life.birth()));
         }
         return births.isEmpty()
                 ? List.of()
@@ -102,13 +103,13 @@ final class RelatedRows {
     }
 
     /** The items whose timelines have these values. The index also has those that got them by events which were taken back, and that depends on arrival. */
-    List<Row> everListed(Rel.Access access, List<Value> values) {
+    List<Row> everListed(Access access, List<Value> values) {
         List<Row> all = rows.find(access, values, null, Integer.MAX_VALUE);
         return all.isEmpty()
                 ? all
                 : all.stream()
                         .filter(item -> values.stream()
-                                .allMatch(value -> (!item.rel.isBindings && item.key.contains(value))
+                                .allMatch(value -> (!item.rel.isBindings() && item.key.contains(value))
                                         || everGiven(item).contains(value)))
                         .toList();
     }

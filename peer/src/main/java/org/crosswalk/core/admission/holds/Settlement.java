@@ -194,7 +194,7 @@ final class Settlement {
                 footprint.reads().add(Footprint.matchesSlot(count.row()));
                 Row gathered = rows.get(count.row());
                 // It counts as written only if the trial has changed it, or all holds of one course would be one.
-                if (gathered.rel.isBindings
+                if (gathered.rel.isBindings()
                         || related.spellings(gathered).stream().map(trial::take).anyMatch(TrialRow::hasEverChanged)) {
                     addWithRelated.accept(gathered);
                 }

@@ -15,10 +15,10 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.admission.holds.Constraints.Rules;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
@@ -169,7 +169,7 @@ final class Trial {
         if (!item.hasRelated) {
             stale.add(item);
             item.hasRelated = true;
-            item.movesOthers |= row.rel.isBindings;
+            item.movesOthers |= row.rel.isBindings();
             related.forEach(row, rebound, other -> {
                 lookAgain(other);
                 item.movesOthers |= !other.id.equals(row.id) && !other.events.isEmpty();
@@ -250,7 +250,7 @@ final class Trial {
                 && (image == null || image.parts().size() == 1)) {
             return;
         }
-        for (Rel.Access access : row.rel.accesses) {
+        for (Access access : row.rel.accesses) {
             if (access.number() >= 0 && access.entryOf(row.key) == null) {
                 Set<List<Value>> entries = new HashSet<>(access.entries(row.key, visibility.state(row)));
                 if (image != null && access.columns().length > 0) {

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The rows by which this peer's mappings route subjects. It adds indexes, so it must be made before the first row is stored. */
 public final class Guards {
     /** A table of guard rows. If they name their subject by an id, {@code byName} finds that. */
-    private record GuardTable(Rel.Access bySubject, int constantPlace, Rel.@Nullable Access byName) {}
+    private record GuardTable(
+            Access bySubject, int constantPlace, @Nullable Access byName) {}
 
     private final Plan plan;
     private final Set<GuardTable> all = new LinkedHashSet<>();

@@ -207,7 +207,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     /** This peer binds an id when it first hears of its row, and not again for a wave that repeats the row. A wave that only brings the id is not needed. */
     private void needBinding(PendingWrite write, Row row) {
         Plan plan = gate.plan();
-        if (row.rel.naming == null
+        if (row.rel.naming() == null
                 || replay.rows.isEmpty(plan.byBoundValue)
                 || !Unknown.canBeBound(row.key.getFirst())) {
             return;

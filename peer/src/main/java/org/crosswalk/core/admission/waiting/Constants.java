@@ -50,10 +50,10 @@ final class Constants {
     void check(Change change) {
         State state = rows.get(change.rel, plan.open(change.row)).state();
         List<Claim> claims = new ArrayList<>(List.of(change.body));
-        state.inputs.forEach(input -> claims.add(input.claim()));
+        state.inputs().forEach(input -> claims.add(input.claim()));
         for (int column : columns.get(change.rel.index)) {
             Set<Value> values = new HashSet<>();
-            state.marks.stream()
+            state.marks().stream()
                     .filter(mark -> mark.column() == column)
                     .forEach(mark -> values.add(mark.cell().value()));
             for (Claim claim : claims) {

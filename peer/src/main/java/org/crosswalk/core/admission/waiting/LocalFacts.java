@@ -94,11 +94,11 @@ final class LocalFacts {
         List<Life> lives = rows.find(rel.byBirth, List.of(Rel.entryOfBirth(birth)), null, Integer.MAX_VALUE).stream()
                 .filter(row -> visibility.state(row).live(rel) == null)
                 .flatMap(row -> row.state().lives(rel).stream())
-                .filter(life -> life.birth.equals(birth))
+                .filter(life -> life.birth().equals(birth))
                 .toList();
         return lives.stream().noneMatch(Life::isLive)
                 && lives.stream()
-                        .flatMap(life -> life.patches.stream())
+                        .flatMap(life -> life.patches().stream())
                         .anyMatch(patch -> place.column() < patch.cells().length
                                 && patch.cells()[place.column()] instanceof Cell cell
                                 && cell.author().equals(wave));
@@ -111,7 +111,7 @@ final class LocalFacts {
         return Part.allOf(batch, txn).stream()
                 .flatMap(Part::items)
                 .map(rows::get)
-                .map(row -> row.rel.isBindings ? null : tables.row(row.rel, row.key))
+                .map(row -> row.rel.isBindings() ? null : tables.row(row.rel, row.key))
                 .filter(Objects::nonNull)
                 .flatMap(child -> child.rel().table.foreignKeys().stream()
                         .filter(key -> key.parent().equals(parent.table.name()))

@@ -101,8 +101,8 @@ final class NoticeWriter {
         Set<Integer> tags = new TreeSet<>();
         Set<Tau> entered = new HashSet<>();
         guards.forEach(rows.present(), subject, (constant, life) -> {
-            if (life.birth.txn().isAtMost(wave)) {
-                entered.add(life.birth.txn());
+            if (life.birth().txn().isAtMost(wave)) {
+                entered.add(life.birth().txn());
                 tags.add(plan.tag(constant));
             }
         });

@@ -1,0 +1,106 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A way to find items: by the whole key, by a prefix of it (number -1), or by the index with this number. */
+public final class Access {
+    /** Whether rules use it, and not only constraints. */
+    public boolean isWatched;
+
+    private final Rel rel;
+    private final int[] columns;
+    private final int number;
+    /** For each column a function of its value that is listed instead, or null. */
+    List<Expression> functions = List.of();
+    /** For an index that is not by columns. */
+    @Nullable
+    Function<State, List<Value>> lister;
+
+    public Access(Rel rel, int[] columns, int number) {
+        this.rel = rel;
+        this.columns = columns;
+        this.number = number;
+    }
+
+    public Rel rel() {
+        return rel;
+    }
+
+    public int[] columns() {
+        return columns;
+    }
+
+    public int number() {
+        return number;
+    }
+
+    public boolean isKey() {
+        return number < 0 && columns.length == rel.key.length;
+    }
+
+    /** The one entry that follows from the key alone, or null. */
+    public @Nullable List<Value> entryOf(List<Value> key) {
+        Value[] values = new Value[columns.length];
+        for (int i = 0; i < values.length; i++) {
+            if (rel.keyPlace[columns[i]] < 0) {
+                return null;
+            }
+            values[i] = listed(i, key.get(rel.keyPlace[columns[i]]));
+        }
+        return lister != null ? null : List.of(values);
+    }
+
+    /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
+    public List<List<Value>> entries(List<Value> key, State state) {
+        if (lister != null) {
+            List<Value> listed = lister.apply(state);
+            return listed.isEmpty() ? List.of() : listed.stream().map(List::of).toList();
+        }
+        List<List<Value>> all = new ArrayList<>(1);
+        for (Life life : state.lives(rel)) {
+            combine(Merge.of(rel, key, life), new Value[columns.length], 0, all);
+        }
+        return all;
+    }
+
+    /** Whether {@link #entries} has these values, for an item that has been listed under them at some time. */
+    public boolean lists(List<Value> key, State state, List<Value> values) {
+        return entryOf(key) != null
+                ? !state.lives(rel).isEmpty()
+                : entries(key, state).contains(values);
+    }
+
+    private void combine(Image row, Value[] values, int at, List<List<Value>> all) {
+        if (at < values.length) {
+            for (Cell cell : row.cells().get(columns[at])) {
+                values[at] = listed(at, cell.value());
+                if (!(values[at] instanceof Value.Null)) {
+                    combine(row, values, at + 1, all);
+                }
+            }
+        } else if (!all.contains(Arrays.asList(values))) {
+            all.add(List.of(values));
+        }
+    }
+
+    private Value listed(int at, Value value) {
+        if (functions.isEmpty() || functions.get(at) == null) {
+            return value;
+        }
+        Value[] slots = new Value[functions.get(at).slots().getFirst() + 1];
+        Arrays.fill(slots, value);
+        return Rel.comparable(Match.compute(functions.get(at), slots));
+    }
+
+    /** A value to look for, as it would be listed. */
+    Value probe(int at, Value value) {
+        boolean isPlain = functions.isEmpty() || functions.get(at) == null;
+        return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : Rel.comparable(value);
+    }
+}

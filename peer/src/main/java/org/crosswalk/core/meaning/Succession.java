@@ -1,0 +1,101 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the ghosts whose edits a row has: those of its other spellings, and of the keys that it has had. */
+final class Succession {
+    private final World world;
+    private final Rel rel;
+
+    Succession(World world, Rel rel) {
+        this.world = world;
+        this.rel = rel;
+    }
+
+    /** A row keeps the edits of the other spellings that it has shown with, and of the keys that it has had. */
+    void addEarlierParts(List<Image.Piece> parts, List<Image.Piece> ghosts) {
+        for (int p = 0, present = parts.size(); p < parts.size(); p++) {
+            Life life = parts.get(p).life();
+            for (Image.Piece ghost : p < present || rel.naming != null ? ghosts : List.<Image.Piece>of()) {
+                Life old = ghost.life();
+                boolean isSame = (old.left.isAfter(life.since) && old.since.isBefore(life.left))
+                        || old.births.has(life.birth)
+                        || (old.left.equals(life.since) && rel.naming != null);
+                if (isSame
+                        && !old.isDeleted
+                        && !ghost.key().equals(parts.get(p).key())
+                        && !Tables.contains(parts, ghost)) {
+                    parts.add(ghost);
+                }
+            }
+            for (int i = life.isMoved() ? life.arrivals.size() : -1; i >= 0; i--) {
+                Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
+                if (predecessor(parts.get(p), rel.hasOneRowForABirth ? lastLeft(parts.get(p), came) : came)
+                                instanceof Image.Piece earlier
+                        && !Tables.contains(parts, earlier)) {
+                    parts.add(earlier);
+                }
+            }
+        }
+    }
+
+    /** When a row last left another key before it came to this one. That is earlier if it was renamed between two visits. */
+    private Tau lastLeft(Image.Piece moved, Tau came) {
+        Tau last = Tau.NONE;
+        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+            for (Life old : key.equals(moved.key())
+                    ? List.<Life>of()
+                    : world.state(rel, key).lives(rel)) {
+                boolean isEarlierSelf =
+                        old.left.isBefore(came) && !old.isDeleted && old.route.equals(moved.life().route);
+                last = old.birth.equals(moved.life().birth)
+                                && rel.isListedByBirth(old)
+                                && (isEarlierSelf || old.left.equals(came))
+                        ? Tau.max(last, old.left)
+                        : last;
+            }
+        }
+        return last;
+    }
+
+    /** The row of this birth that left as this one came. Of several, it is the one whose key is more like this one's than any other. */
+    Image.@Nullable Piece predecessor(Image.Piece moved, Tau came) {
+        Image.Piece best = null;
+        long most = -1;
+        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+            for (Life old : key.equals(moved.key())
+                    ? List.<Life>of()
+                    : world.state(rel, key).lives(rel)) {
+                long alike = alike(key, moved.key());
+                if (old.left.equals(came)
+                        && old.birth.equals(moved.life().birth)
+                        && rel.isListedByBirth(old)
+                        && alike >= most) {
+                    best = alike > most ? new Image.Piece(key, old) : null;
+                    most = alike;
+                }
+            }
+        }
+        return best != null && rel.key.length > 1 && hasNearerHeir(best, most) ? null : best;
+    }
+
+    /** So a note on the June sitting does not also enter the August one, when their student gets a new number. */
+    private boolean hasNearerHeir(Image.Piece ghost, long alike) {
+        Life old = ghost.life();
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(old.birth))).stream()
+                .filter(key -> !key.equals(ghost.key()) && alike(key, ghost.key()) > alike)
+                .flatMap(key -> world.state(rel, key).lives(rel).stream())
+                .anyMatch(heir ->
+                        heir.birth.equals(old.birth) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
+    }
+
+    private static long alike(List<Value> key, List<Value> other) {
+        return IntStream.range(0, key.size())
+                .filter(i -> key.get(i).equals(other.get(i)))
+                .count();
+    }
+}

@@ -1,0 +1,84 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+
+/** Notes on a plan's tables what follows from their schemas, and gives them their indexes. */
+final class TableSetup {
+    private final Plan plan;
+
+    TableSetup(Plan plan) {
+        this.plan = plan;
+    }
+
+    void describe(Rel rel) {
+        rel.hasOneRowForABirth = plan.atlas.naming(rel.id) == null && hasOneHeadAtEachPeer(rel);
+        rel.isParent = plan.tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
+        for (int c = 0; c < rel.width; c++) {
+            rel.isReference[c] = Rule.isReference(rel.table, c);
+            rel.mayBeUnknown[c] = plan.atlas.mayBeUnknown(rel.id, c);
+            rel.isRead[c] = rel.mayBeUnknown[c] || isBesideAPlaceholder(rel, c);
+            rel.speaksHere |= rel.mayBeUnknown[c];
+            if (rel.mayBeUnknown[c] && rel.keyPlace[c] >= 0 && !rel.isReference[c]) {
+                plan.byIds.add(rel.access(List.of(c)));
+                plan.byIds.getLast().isWatched = true;
+            }
+        }
+        if (rel.key.length == 1 && rel.mayBeUnknown[rel.key[0]] && !rel.isReference[rel.key[0]]) {
+            plan.owners.add(rel);
+            rel.byOldName = rel.listing("old name", rel::oldNameEntries);
+        }
+        if (plan.atlas.naming(rel.id) instanceof List<Integer> naming) {
+            rel.byName = rel.access(naming);
+            rel.byName.isWatched = true;
+            rel.naming = rel.byName.columns();
+            Arrays.stream(rel.naming).forEach(column -> rel.isRead[column] = true);
+        }
+        for (List<Integer> unique : rel.naming != null ? List.<List<Integer>>of() : rel.table.uniques()) {
+            if (Arrays.stream(rel.key).anyMatch(c -> rel.mayBeUnknown[c] && !rel.isReference[c] && !unique.contains(c))
+                    && (rel.key.length > 1 || rel.sameRows.isEmpty())) {
+                rel.sameRows.add(rel.access(unique));
+                rel.sameRows.getLast().isWatched = true;
+                unique.forEach(column -> rel.isRead[column] = true);
+            }
+        }
+        plan.keptCorrections.add(
+                rel.listing("kept", state -> KeptCorrection.isIn(state.inputs) ? List.of(Value.NULL) : List.of()));
+        plan.keptCorrections.getLast().isWatched = false;
+        plan.strays.add(rel.listing("strays", state -> state.strays(rel).isEmpty() ? List.of() : List.of(Value.NULL)));
+        plan.strays.getLast().isWatched = false;
+    }
+
+    private boolean hasOneHeadAtEachPeer(Rel rel) {
+        List<String> sources = plan.mappings.stream()
+                .filter(mapping -> plan.peer(mapping.target()) == plan.self)
+                .flatMap(mapping -> mapping.head().stream()
+                        .filter(atom -> atom.table().name().equals(rel.table.name()))
+                        .map(_ -> mapping.source()))
+                .toList();
+        return sources.stream().distinct().count() == sources.size();
+    }
+
+    /** Whether it may be in the key of a placeholder parent. */
+    private static boolean isBesideAPlaceholder(Rel rel, int column) {
+        return rel.table.foreignKeys().stream()
+                .anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
+    }
+
+    /** Admission asks for these later. They must have their numbers before those are stored. */
+    void addReadersIndexes(Rel rel) {
+        rel.table.uniques().forEach(rel::access);
+        for (Table.ForeignKey key : rel.table.foreignKeys()) {
+            rel.access(key.columns());
+            plan.rel(key.parent()).access(key.parentColumns());
+        }
+        IntStream.range(0, rel.width)
+                .filter(column -> rel.mayBeUnknown[column])
+                .forEach(column -> rel.access(List.of(column)));
+    }
+}

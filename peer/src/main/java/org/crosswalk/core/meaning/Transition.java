@@ -1,0 +1,205 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one event to a fresh copy of a {@link State}. Nothing else changes one. */
+final class Transition {
+    private static final int MOST_MARKS = 4;
+
+    private final Rel rel;
+    private final State next;
+
+    Transition(Rel rel, State copy) {
+        this.rel = rel;
+        next = copy;
+    }
+
+    State apply(long source, int kind, Claim body) {
+        Statement old = next.statementOf(source);
+        switch (kind) {
+            case State.END -> end(old, body);
+            case State.START -> start(old, source == State.OWN ? body.latest().hash() | Long.MIN_VALUE : source, body);
+            case State.CHANGE -> change(old, source, body);
+            case State.LEAVE -> leave(old, body.member());
+            case State.UNDO -> undo(body.latest());
+            case State.ERASE -> {
+                next.firstDelete = source == State.OWN ? Tau.min(next.firstDelete, next.txn) : next.firstDelete;
+                erase(source == State.OWN, body);
+            }
+            default -> edit(body);
+        }
+        if (!body.exists() && next.inputs.size() > 1) {
+            next.inputs = KeptCorrection.lessRepeated(next.inputs);
+        }
+        return next;
+    }
+
+    /** A delete at the origin ends every copy, also one whose sender is away. */
+    private void end(@Nullable Statement old, Claim body) {
+        boolean buries = body.exists() && body.birth().isSome();
+        next.inputs = State.minus(
+                next.inputs,
+                input -> input.equals(old)
+                        || (buries
+                                && isCopyOf(input.claim(), body.birth())
+                                && input.claim().root().equals(body.root())));
+        if (buries && old != null && !next.marks.isEmpty()) {
+            next.marks = State.minus(
+                    next.marks,
+                    mark -> mark.cell().isCorrection()
+                            && rel.isCircling[mark.column()]
+                            && correctsOnly(mark, old.claim()));
+        }
+        next.buried = buries ? next.buried.with(Stamps.of(body.birth())) : next.buried;
+    }
+
+    /** Several rows of one table are this row. A correction has gone home to the one whose value it replaced, and is deleted with that. */
+    private boolean correctsOnly(Mark mark, Claim deleted) {
+        Cell replaced = deleted.cell(mark.column());
+        List<Cell> others = next.inputs.stream()
+                .map(Statement::claim)
+                .filter(claim -> claim.exists()
+                        && !claim.birth().equals(deleted.birth())
+                        && claim.route().equals(deleted.route()))
+                .map(claim -> claim.cell(mark.column()))
+                .filter(Objects::nonNull)
+                .toList();
+        return replaced != null
+                && replaced.age().equals(mark.cell().saw())
+                && !others.isEmpty()
+                && others.stream()
+                        .allMatch(other ->
+                                !other.age().equals(replaced.age()) || rel.trust.compareStrength(replaced, other) < 0);
+    }
+
+    private static boolean isCopyOf(Claim claim, Tau birth) {
+        return claim.birth().equals(birth)
+                && claim.depth() > 0
+                && claim.latest().isSome()
+                && !claim.is(Claim.LINGERS | Claim.MOVED);
+    }
+
+    /** Repeating is no news, unless something else has been said since. */
+    private void start(@Nullable Statement old, long source, Claim body) {
+        if (old == null || body.member().isNone()) {
+            replace(old, Statement.of(source, body));
+            return;
+        }
+        Tau deleted = next.erasures.stream().map(Erasure::stamp).reduce(next.firstDelete, Tau::max);
+        if (old.members().size() >= State.MOST_MEMBERS
+                && old.members().get(old.members().size() - State.MOST_MEMBERS).isAfter(deleted)) {
+            return;
+        }
+        Tau date = old.claim().member();
+        boolean isNews = body.member().isAfter(date)
+                && (next.inputs.stream().anyMatch(other -> old.disagreesWith(other.claim(), date.txn()))
+                        || next.marks.stream()
+                                .anyMatch(mark ->
+                                        old.disagreesWith(mark.asClaim(body.cells().length, Tau.NONE), date.txn())));
+        replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
+    }
+
+    private void change(@Nullable Statement old, long source, Claim body) {
+        if (old != null ? old.claim().birth().equals(body.birth()) : body.is(Claim.OF_PATCH)) {
+            replace(old, Statement.of(source, (old == null ? Claim.NOTHING : old.claim()).with(body)));
+        }
+    }
+
+    /** The last member that is known stands in for those that are not. */
+    private void leave(@Nullable Statement old, Tau member) {
+        if (old != null && old.members().size() > 1) {
+            Stamps rest = old.members().only(other -> !other.equals(member));
+            replace(old, old.with(rest, Tau.min(old.claim().member(), rest.last())));
+        }
+    }
+
+    private void replace(@Nullable Statement old, Statement by) {
+        next.inputs = State.plus(
+                old == null ? next.inputs : State.minus(next.inputs, input -> input.source() == old.source()), by);
+    }
+
+    private void undo(Tau stamp) {
+        next.inputs = State.minus(
+                next.inputs, input -> input.isOwn() && input.claim().latest().equals(stamp));
+        next.marks = State.minus(next.marks, mark -> mark.stamp().equals(stamp));
+        next.erasures = State.minus(next.erasures, erasure -> erasure.stamp().equals(stamp));
+    }
+
+    private void erase(boolean isOwn, Claim body) {
+        int column = body.cells().length - 1;
+        Life life = next.lifeOf(isOwn ? meant(body) : body.birth());
+        if (life == null || (!isOwn && next.txn.origin() == rel.peer)) {
+            return;
+        }
+        if (isOwn || rel.trust.acceptsDeletesOf(next.txn)) {
+            for (Tau birth : life.births.stream().toArray(Tau[]::new)) {
+                next.erasures = plusOnce(
+                        next.erasures,
+                        new Erasure(birth, column, isOwn ? next.txn.previous() : body.latest(), next.txn, isOwn));
+            }
+        }
+        if (!body.is(Claim.STAYS_HERE)) {
+            pass(life.birth, column, body.latest());
+        }
+    }
+
+    private void pass(Tau birth, int column, Tau saw) {
+        if (rel.trust.isHeeded(next.txn)) {
+            next.passing = plusOnce(next.passing, new Erasure(birth, column, saw, next.txn, false));
+        }
+    }
+
+    /** Of a cell's own values it keeps the last, the last NULL, and a few corrections that others had overwritten. An undo brings what it needs. */
+    private void edit(Claim body) {
+        Tau birth = meant(body);
+        for (int c = 0; c < body.cells().length; c++) {
+            Cell cell = body.cell(c);
+            if (cell == null) {
+                continue;
+            }
+            List<Mark> kept = new ArrayList<>(next.marks.size() + 1);
+            for (Mark mark : next.marks) {
+                if (!mark.birth().equals(birth)
+                        || mark.column() != c
+                        || mark.stamp().isAfter(cell.causes().last())
+                        || (mark.cell().kind() == Cell.Kind.NULL && cell.kind() != Cell.Kind.NULL)) {
+                    kept.add(mark);
+                } else if (mark.cell().isCorrection()
+                        && cell.saw().isAfter(mark.stamp())
+                        && cell.kind() != Cell.Kind.NULL
+                        && next.marks.size() < MOST_MARKS * rel.width) {
+                    kept.add(mark);
+                } else if (cell.kind() != Cell.Kind.NULL) {
+                    cell = cell.seeing(mark.cell().saw());
+                }
+            }
+            kept.add(new Mark(birth, c, cell));
+            next.marks = kept;
+            if (cell.kind() == Cell.Kind.NULL
+                    && cell.age().equals(next.txn)
+                    && !body.is(Claim.STAYS_HERE)
+                    && next.lifeOf(birth) instanceof Life life) {
+                pass(life.birth, c, cell.saw());
+            }
+        }
+    }
+
+    /** An older transaction that the author did not know may have given the row another birth. It is then the one of that time. */
+    private Tau meant(Claim edit) {
+        for (int i = 0; i < next.settled.size() && next.lifeOf(edit.birth()) == null; i++) {
+            if (next.settled.get(i).since.isAtMost(edit.latest())
+                    && edit.latest().isBefore(next.settled.get(i).left)) {
+                return next.settled.get(i).birth;
+            }
+        }
+        return edit.birth();
+    }
+
+    private static <T> List<T> plusOnce(List<T> some, T more) {
+        return some.contains(more) ? some : State.plus(some, more);
+    }
+}
