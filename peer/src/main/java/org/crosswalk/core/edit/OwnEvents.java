@@ -213,13 +213,14 @@ final class OwnEvents {
                         .with(value, value.isReal() ? Cell.Kind.DEFAULT : Cell.Kind.NULL);
     }
 
-    /** What a moved row has in a column that was not typed. In an own row it keeps its age. One that keeps its name still meets the values of others. */
+    /** What a moved row has in a column that was not typed. In an own row it keeps its age, and corrections follow by themselves. One that keeps its name still meets the values of others. */
     private @Nullable Cell takenAlong(Draft draft, Image base, int column, Tau saw) {
         Rel rel = draft.rel;
         boolean isOwn = base.own() != null;
         boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
+.filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {

@@ -74,7 +74,12 @@ public record Cell(
         return verb == Verb.CORRECTION;
     }
 
-    /** In a late patch: the correction of this age has been undone. */
+    /** Whether it is a correction that a return has brought here. */
+public boolean hasComeHome() {
+return isCorrection() && route.isReturned;
+}
+
+/** In a late patch: the correction of this age has been undone. */
     boolean isTombstone() {
         return kind == Kind.ENTERED && value instanceof Value.Null;
     }

@@ -21,7 +21,7 @@ public final class Life {
     Stamps births = Stamps.NONE;
     Tau since = Tau.NONE;
     Tau left = NOW;
-    /** The last few earlier times at which it came with another key than its first. */
+    /** The last few earlier times at which it came, if it has moved or was entered here. */
     Stamps arrivals = Stamps.NONE;
 
     /** Its supports, the best first. A ghost keeps the last that it had. */
@@ -51,14 +51,19 @@ public final class Life {
 
     boolean isMoved() {
         for (int i = 0; i < statements.size(); i++) {
-            if (statements.get(i).claim().is(Claim.MOVED)) {
+            if (isMoved(statements.get(i))) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
+    /** An own row that has come back may have done so from another key, by an undo. */
+boolean isMoved(Statement support) {
+return support.claim().is(Claim.MOVED) || (support.isOwn() && arrivals.size() > 0);
+}
+
+/** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
     boolean isDisputed(Rel rel) {
         for (Statement one : statements) {
             for (int c = 0; one.members().size() > 0 && c < one.claim().cells().length; c++) {

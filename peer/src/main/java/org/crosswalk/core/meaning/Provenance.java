@@ -199,7 +199,7 @@ final class Provenance {
         if (!target.canMove) {
             return false;
         }
-        boolean isMoved = witness.claim().is(Claim.MOVED);
+        boolean isMoved = witness.part().life().isMoved(witness.statement());
         for (int column : target.identity) {
             isMoved |= !translation.identity(column).cell().isInsert();
         }
