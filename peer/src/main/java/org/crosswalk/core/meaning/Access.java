@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A way to find items: by the whole key, by a prefix of it (number -1), or by the index with this number. */
 public final class Access {
     /** Whether rules use it, and not only constraints. */
-    public boolean isWatched;
+    boolean isWatched;
 
     private final Rel rel;
     private final int[] columns;
@@ -102,5 +102,9 @@ public final class Access {
     Value probe(int at, Value value) {
         boolean isPlain = functions.isEmpty() || functions.get(at) == null;
         return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : Rel.comparable(value);
+    }
+
+    public boolean isWatched() {
+        return isWatched;
     }
 }

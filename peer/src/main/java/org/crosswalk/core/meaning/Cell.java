@@ -75,11 +75,11 @@ public record Cell(
     }
 
     /** Whether it is a correction that a return has brought here. */
-public boolean hasComeHome() {
-return isCorrection() && route.isReturned;
-}
+    public boolean hasComeHome() {
+        return isCorrection() && route.isReturned;
+    }
 
-/** In a late patch: the correction of this age has been undone. */
+    /** In a late patch: the correction of this age has been undone. */
     boolean isTombstone() {
         return kind == Kind.ENTERED && value instanceof Value.Null;
     }

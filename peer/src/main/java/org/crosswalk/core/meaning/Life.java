@@ -59,11 +59,11 @@ public final class Life {
     }
 
     /** An own row that has come back may have done so from another key, by an undo. */
-boolean isMoved(Statement support) {
-return support.claim().is(Claim.MOVED) || (support.isOwn() && arrivals.size() > 0);
-}
+    boolean isMoved(Statement support) {
+        return support.claim().is(Claim.MOVED) || (support.isOwn() && arrivals.size() > 0);
+    }
 
-/** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
+    /** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
     boolean isDisputed(Rel rel) {
         for (Statement one : statements) {
             for (int c = 0; one.members().size() > 0 && c < one.claim().cells().length; c++) {

@@ -151,8 +151,10 @@ final class Lives {
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.since = former != null ? former.since : state.txn;
         if (first != null) {
-            Stamps all =
-                    first.isLive() || (!first.isMoved() && first.statements.stream().noneMatch(Statement::isOwn)) ? first.arrivals : first.arrivals.with(Stamps.of(first.since));
+            Stamps all = first.isLive()
+                            || (!first.isMoved() && first.statements.stream().noneMatch(Statement::isOwn))
+                    ? first.arrivals
+                    : first.arrivals.with(Stamps.of(first.since));
             life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
         }
         if (former != null) {

@@ -193,7 +193,7 @@ public final class Replay {
     Set<Long> slots(Row row, List<State> states) {
         Set<Long> slots = new LinkedHashSet<>(2);
         for (Access access : row.rel.accesses) {
-            if (access.isWatched && rows.occurrences.isLookedUp(access)) {
+            if (access.isWatched() && rows.occurrences.isLookedUp(access)) {
                 for (State state : states) {
                     access.entries(row.key, state)
                             .forEach(values ->
