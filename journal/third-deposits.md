@@ -10,7 +10,7 @@ A peer's log is the only data that cannot be computed again.
 | Every campus that gets a part of the transaction (the second core) | not built. One copy is 46 of 360 stored bytes for a row with 60 peers, and a popular course reaches every campus | the loss of all disks on its way but one |
 
 Two it is. A transaction is sealed, and so shows elsewhere, only once it has them, or once no second campus can be reached. **That is weaker than the second core when three disks go at once:** if the origin and both keepers lose theirs,
-a transaction is lost although a peer further on showed its rows, and the repair takes those back. The origin then names the keepers under `lost_with`. `TwoLostDisksTest` checks both halves at random.
+a transaction is lost although a peer further on showed its rows, and the repair takes those back. The origin then names the keepers under `lost_with`. `TwoLostDisksTest` checks both halves at random. [Deposits now follow their rows too](third-deposits-follow-rows.md).
 
 What was changed from the prototype:
 - **A gap in the log drops nothing more.** It had dropped every entry whose predecessor was missing, as never sealed. But keepers are sent a log in order, so one lost disk leaves no gap, and after several the later entries are all that is left.
