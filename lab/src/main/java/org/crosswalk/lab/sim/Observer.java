@@ -17,4 +17,7 @@ public interface Observer {
 
     /** A frame has left its sender. It may never arrive. */
     default void sent(String from, String to, byte[] frame) {}
+
+    /** Follows {@link #startedOver} if clients can read these tables. */
+    default void recovered(String peer, Tables tables) {}
 }

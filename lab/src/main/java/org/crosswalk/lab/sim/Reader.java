@@ -13,6 +13,7 @@ final class Reader {
     private Tables tables;
     private long series;
     private long shown;
+    private long startsOver;
     private boolean sameDisk;
     /** No client can read a peer that is recovering, so its steps are not followed. */
     private boolean wasRecovering;
@@ -95,15 +96,21 @@ final class Reader {
 
     private Runnable startOver(Engine engine) {
         sameDisk = false;
+        long number = ++startsOver;
         wasRecovering = isRecovering(engine);
         series = engine.stepSeries();
         long last = engine.lastStep();
+        boolean isReady = !wasRecovering;
         Tables read = Tables.readFrom(engine, peer);
         return () -> {
-            sameDisk = true;
+            // A later turn may have started over too, and may never be published.
+            sameDisk = number == startsOver;
             shown = last;
             tables = read;
             observer.startedOver(peer.name(), read);
+            if (isReady) {
+                observer.recovered(peer.name(), read);
+            }
         };
     }
 

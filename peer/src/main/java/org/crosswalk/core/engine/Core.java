@@ -131,8 +131,7 @@ final class Core {
         if (meta.isRecovering) {
             return;
         }
-        List<PendingWrite> writes = gate.decide(_ -> false);
-        recovery.noteShown(writes);
+        List<PendingWrite> writes = recovery.firstRead().decide();
         if (!writes.isEmpty()) {
             holds.show(writes);
         }

@@ -192,9 +192,9 @@ public final class PeerEngine implements Engine {
         boolean hasWorked = core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
-        if (!core.recovery.servesClients()) {
+        if (!core.recovery.firstRead().servesClients()) {
             core.steps.takeFresh();
-            core.recovery.serveIfCaughtUp();
+            core.recovery.firstRead().serveIfCaughtUp();
         }
         isBusy |= core.inbound.prepareSteps();
         submissions.commitSmall(core, answers);
@@ -247,7 +247,12 @@ public final class PeerEngine implements Engine {
 
     private long wakeAtMs() {
         long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
-        return core.meta.isRecovering ? wakeAtMs : Longs.min(wakeAtMs, core.gate.wakeAtMs(), core.recovery.wakeAtMs());
+        return core.meta.isRecovering
+                ? wakeAtMs
+                : Longs.min(
+                        wakeAtMs,
+                        core.gate.wakeAtMs(),
+                        core.recovery.firstRead().wakeAtMs());
     }
 
     private boolean begin(long timeMs, long wallMs) {
@@ -331,10 +336,11 @@ public final class PeerEngine implements Engine {
                 && inputs.isEmpty()
                 && core.jobs.isEmpty()
                 && core.delivery.isIdle()
-                && (core.meta.isRecovering || (core.gate.isIdle() && core.recovery.servesClients()));
+                && (core.meta.isRecovering
+                        || (core.gate.isIdle() && core.recovery.firstRead().servesClients()));
         return new Status(
                 identity.name(),
-                core.recovery.servesClients() ? "ready" : "recovering",
+                core.recovery.firstRead().servesClients() ? "ready" : "recovering",
                 core.recovery.waitingFor(),
                 definition,
                 core.delivery.behind(),

@@ -55,7 +55,8 @@ final class Submissions {
 
     /** A connected origin's commits wait for their window. */
     static boolean hasRoom(Core core) {
-        return !core.recovery.servesClients() || core.delivery.outboxes.ownWeight() <= 2 * core.limits.unsealedRows();
+        return !core.recovery.firstRead().servesClients()
+                || core.delivery.outboxes.ownWeight() <= 2 * core.limits.unsealedRows();
     }
 
     /** Commits a turn's worth, and sets the large ones aside. */
@@ -78,7 +79,7 @@ final class Submissions {
     }
 
     private @Nullable Outcome knownAnswer(Core core, Submission submission) {
-        return !core.recovery.servesClients()
+        return !core.recovery.firstRead().servesClients()
                 ? new Outcome.Unavailable("recovering", identity.name() + " is recovering its data")
                 : core.commits.answerTo(submission.id(), submission.edits());
     }

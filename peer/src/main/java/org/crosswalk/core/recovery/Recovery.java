@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.RepairNote;
-import org.crosswalk.core.deposits.ShownWaves;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Change;
@@ -55,7 +53,6 @@ public final class Recovery {
     }
 
     private static final int SPEAKERS_AT_ONCE = 256;
-    private static final long CATCH_UP_MS = 2_000;
 
     private final Layers layers;
     private final Meta meta;
@@ -70,6 +67,7 @@ public final class Recovery {
     private final Supplies supplies;
     private final Differences differences;
     private final OpenWaves openWaves;
+    private final FirstRead firstRead;
     private final RepairNeeds repairNeeds = new RepairNeeds();
     /** The neighbours whose inventories are complete. */
     private final Set<Link> listed = new HashSet<>();
@@ -77,9 +75,6 @@ public final class Recovery {
     private final Set<Link> withLeftovers = new HashSet<>();
 
     private Phase phase;
-    /** Once it has its rows, but does not serve clients yet: when it does so at the latest. */
-    private long servesAtMs = Long.MAX_VALUE;
-
     private int speakingTable;
     private @Nullable Key lastSpeaker;
 
@@ -101,6 +96,7 @@ public final class Recovery {
         supplies = new Supplies(layers.plan().self, delivery.links);
         differences = new Differences(layers.plan(), layers.batch());
         openWaves = new OpenWaves(layers);
+        firstRead = new FirstRead(layers);
         phase = meta.isRecovering ? Phase.COLLECTING : Phase.READY;
     }
 
@@ -112,25 +108,8 @@ public final class Recovery {
         return requests.status(delivery.wallMs());
     }
 
-    public boolean servesClients() {
-        return phase == Phase.READY && servesAtMs == Long.MAX_VALUE;
-    }
-
-    public long wakeAtMs() {
-        return servesAtMs;
-    }
-
-    /**
-     * A recovery mostly ends just as an outage does, and a wave that had shown may then wait for a moment with a part that has come since.
-     * So clients are let in when nothing from before the repair waits, or when that has had its time.
-     */
-    public void serveIfCaughtUp() {
-        if (servesAtMs != Long.MAX_VALUE
-                && (delivery.nowMs() >= servesAtMs
-                        || layers.gate().firstHidden().isAfter(meta.lastStamp))) {
-            servesAtMs = Long.MAX_VALUE;
-            meta.series += 2;
-        }
+    public FirstRead firstRead() {
+        return firstRead;
     }
 
     public boolean takesMessages() {
@@ -215,19 +194,6 @@ public final class Recovery {
     private void forgetInventory(Link link) {
         listed.remove(link);
         differences.ownAt(link.peer).clear();
-    }
-
-    /** For each decision of the gate. */
-    public void noteShown(List<PendingWrite> writes) {
-        ShownWaves shown = delivery.deposits.shown();
-        shown.trim(wave -> !delivery.pages.isStuck(wave));
-        for (PendingWrite write : writes) {
-            if (delivery.pages.isStuck(write.wave())
-                    && write.wave().origin() != layers.plan().self
-                    && !shown.has(write.wave())) {
-                shown.add(write.wave());
-            }
-        }
     }
 
     /** The neighbour has begun a new life, and has lost all that it was sent. */
@@ -360,13 +326,11 @@ public final class Recovery {
         Debt root = root();
         layers.gate().coverEarlyParts(layers.replay()::nextSerial);
         layers.replay().rows.forgetViews();
-        List<PendingWrite> writes = layers.gate().decide(delivery.deposits.shown()::has);
-        noteShown(writes);
-        layers.holds().showAndCheckAll(writes);
+        firstRead.begin();
+        layers.holds().showAndCheckAll(firstRead.decide());
         phase = Phase.READY;
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;
-        servesAtMs = delivery.nowMs() + CATCH_UP_MS;
         delivery.outboxes.finish(root);
         delivery.links.stream()
                 .filter(link -> !formers.isUnchecked(link))

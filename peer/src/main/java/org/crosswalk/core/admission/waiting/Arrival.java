@@ -179,6 +179,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             write.needs().add(change.txn);
         }
         if (change.count < 0 && change.kind != Change.COUNT) {
+            needWhatItTakesBack(write, row, change);
             return;
         }
         need(write, change.txn);
@@ -189,6 +190,18 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 precedeLater(write, row, change);
             }
             needEarlier(write, row, change);
+        }
+    }
+
+    /** If two waves rewrite one event in turn, the second's version must not show beside the one that the first has taken back. */
+    private void needWhatItTakesBack(PendingWrite write, Row row, Change change) {
+        for (Event event : row.events.reversed()) {
+            if (event.tau.isBefore(change.tau)) {
+                return;
+            }
+            if (event.tau.equals(change.tau) && otherWaveOfStatement(write, event, change) instanceof Tau other) {
+                write.needs().add(other);
+            }
         }
     }
 

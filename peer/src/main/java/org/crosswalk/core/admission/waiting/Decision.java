@@ -72,6 +72,7 @@ final class Decision {
         Deque<OpenWave> toJudge = new ArrayDeque<>(waves.active());
         while (toJudge.poll() instanceof OpenWave wave) {
             if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
+                wave.hadShown = true;
                 wave.become(WaveState.COMPLETE);
             } else if (wave.state() == WaveState.UNDECIDED) {
                 judge(wave, nowMs, isRecovering);

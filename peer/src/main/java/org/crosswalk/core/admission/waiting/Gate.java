@@ -104,6 +104,16 @@ public final class Gate implements Pages.Listener {
         return !pages.isSealed(txn) || pages.isStuck(txn) || waves.get(txn) != null;
     }
 
+    /** That may read many from the store. */
+    public List<Tau> wavesWithWrites() {
+        return waves.stamps().stream().filter(this::hasWrites).toList();
+    }
+
+    /** Whether its origin has lost its disk before it had sealed it. */
+    public boolean isLeftToRepair(Tau stamp) {
+        return precedence.isLeftToRepair(stamp);
+    }
+
     boolean hasWrites(Tau stamp) {
         return waves.get(stamp) instanceof OpenWave wave && !wave.writes.isEmpty();
     }

@@ -31,6 +31,9 @@ final class OpenWave {
     /** Whether clients find it among the holds. */
     boolean isListed;
 
+    /** This peer had shown it before it lost its disk. */
+    boolean hadShown;
+
     private WaveState state = WaveState.UNDECIDED;
     private @Nullable Absence absence;
 

@@ -73,6 +73,7 @@ final class Precedence {
     OpenWave firstNeed(OpenWave wave, Predicate<OpenWave> test) {
         if (repairOf(wave.stamp.origin()) instanceof OpenWave repair
                 && repair.stamp.isAfter(wave.stamp)
+                && !wave.hadShown
                 && test.test(repair)) {
             return repair;
         }
