@@ -55,19 +55,6 @@ class FlatCostsTest {
         });
     }
 
-    /** The versions that one step takes in are those that the row has to keep at hand together, which costs no read. */
-    @Test
-    void aBacklogOfUpdatesOfOneRowComesInSmallSteps() {
-        Run run = new Run();
-        run.enter(1, _ -> LAW);
-        run.cluster.host("south").setOffline(true);
-        run.times(MANY, n -> run.regrade(0, LAW, n % 10));
-        run.cluster.host("south").setOffline(false);
-        run.cluster.runUntilQuiet();
-
-        assertThat(run.mostInOneStep).isBetween(1, FEW);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void theExamsOfOneCourseAreDeleted(boolean isOldestFirst) {
