@@ -14,7 +14,6 @@ import org.crosswalk.core.storage.Limits;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
-import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -45,6 +44,8 @@ class FlatCostsTest {
             Run run = new Run();
             run.enter(1, _ -> LAW);
             run.cluster.host(absent).setOffline(true);
+            // Else the few updates are over before it counts as away.
+            run.cluster.runFor(2_000);
             Cost cost = run.measure(() -> {
                 run.times(size, n -> run.regrade(0, LAW, n % 10));
                 run.regrade(0, LAW, 10);
@@ -185,7 +186,6 @@ class FlatCostsTest {
         private final Network network = network();
         private final Cluster cluster;
         private long sent;
-        private int mostInOneStep;
 
         Run() {
             this(Timing.USUAL);
@@ -200,11 +200,6 @@ class FlatCostsTest {
         @Override
         public void sent(String from, String to, byte[] frame) {
             sent += frame.length;
-        }
-
-        @Override
-        public void stepped(String peer, Step step, Tables tables) {
-            mostInOneStep = Math.max(mostInOneStep, step.transactions().size());
         }
 
         Cost measure(Runnable work) {

@@ -1,6 +1,5 @@
 package org.crosswalk.lab.sim;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,8 +41,7 @@ class LargeWorkTest {
         public void turned(String peer, Engine engine, List<Step> taken) {
             long reads = cluster.host(peer).disk().reads();
             // Readers have fetched a large step's changes from the disk, which is not the turn's work.
-            readsSoFar.merge(
-                    peer, taken.stream().mapToLong(Step::size).sum(), Long::sum);
+            readsSoFar.merge(peer, taken.stream().mapToLong(Step::size).sum(), Long::sum);
             mostReadsInATurn = Math.max(mostReadsInATurn, reads - readsSoFar.getOrDefault(peer, 0L));
             readsSoFar.put(peer, reads);
             relayHasTakenAStep |= peer.equals("relay") && !taken.isEmpty();

@@ -43,10 +43,16 @@ public final class HiddenMatches {
     private final Visibility visibility;
     private final SpillMap<Key, Map<Long, Hidden>> byRow;
 
+    /** For a branch: those that it has branched from, and the rows that it has only read, and for which they made no exception. */
+    private final @Nullable HiddenMatches trunk;
+
+    private final Set<Key> plain = new HashSet<>();
+
     HiddenMatches(Batch batch, Rows rows, Visibility visibility) {
         this.batch = batch;
         this.rows = rows;
         this.visibility = visibility;
+        trunk = null;
         byRow = new SpillMap<>(
                 batch,
                 SpillMap.Name.MATCHES,
@@ -59,7 +65,17 @@ public final class HiddenMatches {
         this.batch = rows.batch;
         this.rows = rows;
         this.visibility = visibility;
+        this.trunk = trunk;
         byRow = trunk.byRow.branch();
+    }
+
+    /** Whether the trunk now makes an exception for one. Further matches of a popular parent come all the time, and make none. */
+    boolean hasNewExceptions() {
+        return plain.stream().anyMatch(row -> trunk != null && trunk.hasExceptions(row));
+    }
+
+    private boolean hasExceptions(Key row) {
+        return byRow.get(row) != null && !exceptions(rows.get(row)).isEmpty();
     }
 
     SpillMap<?, ?> map() {
@@ -136,6 +152,10 @@ public final class HiddenMatches {
 
     /** The row's events that show although their transactions do not, or the other way round. */
     Set<Event> exceptions(Row row) {
+        if (trunk != null && !byRow.hasCopied(row.id) && !trunk.hasExceptions(row.id)) {
+            plain.add(row.id);
+            return Set.of();
+        }
         Map<Long, Hidden> ofRow = byRow.get(row.id);
         if (ofRow == null) {
             return Set.of();

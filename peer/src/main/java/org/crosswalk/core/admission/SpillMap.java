@@ -68,6 +68,10 @@ public final class SpillMap<K, V> {
         return new SpillMap<>(batch, name, most, codec, this);
     }
 
+    boolean hasCopied(K key) {
+        return found.containsKey(key);
+    }
+
     /** Whether an entry that a branch has asked for has changed since. */
     boolean isOutdated() {
         SpillMap<K, V> now = requireNonNull(trunk);

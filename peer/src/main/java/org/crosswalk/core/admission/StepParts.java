@@ -103,6 +103,7 @@ public final class StepParts {
         if (unused.isEmpty()) {
             return false;
         }
+        aside.commit();
         Encoder prefix = key(unused.getFirst());
         List<byte[]> keys = new ArrayList<>();
         long[] bytes = {0};
@@ -201,7 +202,6 @@ public final class StepParts {
         }
 
         public void discard() {
-            save();
             unused.add(number);
         }
     }

@@ -76,7 +76,7 @@ public final class Visibility implements Rows.Hiding, World {
 
     /** Whether something that a branch has read has since been shown or hidden. */
     public boolean isOutdated() {
-        return maps().anyMatch(SpillMap::isOutdated);
+        return maps().anyMatch(SpillMap::isOutdated) || matches.hasNewExceptions();
     }
 
     /** Hides in the trunk what a branch has hidden. */

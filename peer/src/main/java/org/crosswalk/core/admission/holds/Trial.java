@@ -152,7 +152,11 @@ final class Trial {
         }
         for (Part.Count count : part.counts()) {
             Row row = rows.get(count.row());
-            takeWithRelated(row);
+            if (isOneMatchOfMany(part, count, row)) {
+                lookAgain(row);
+            } else {
+                takeWithRelated(row);
+            }
             if (((row.shownBase != row.base || isToBeHidden) && rows.reach(row, part.txn())) || row.isUnpacked) {
                 rows.changed(row);
             }
@@ -162,6 +166,17 @@ final class Trial {
                 standing.disturbReaders(Footprint.matchesSlot(row.id));
             }
         }
+    }
+
+    /** It changes nothing in a row that stands for an id, so all that mention the id stay as they are. */
+    private boolean isOneMatchOfMany(Part part, Part.Count count, Row row) {
+        return (row.rel.isBindings || plan.owners.contains(row.rel))
+                && visibility.isPending(part.serial())
+                && !visibility.isHeld(Visibility.echoOf(part.txn()))
+                && row.shownBase == row.base
+                && row.events.stream()
+                        .noneMatch(event -> visibility.isPending(event.born) || visibility.isPending(event.died))
+                && !visibility.matches().mayTip(count, false);
     }
 
     void takeWithRelated(Row row) {
