@@ -39,7 +39,7 @@ final class LargeCommit {
     LargeCommit(Core core, Submission submission, long leadMs, IdMaker ids, Function<Runnable, Coroutine> coroutines) {
         this.core = core;
         stamp = core.clock.ahead(core.delivery.wallMs(), leadMs);
-        branch = core.trunk.branch(() -> {});
+        branch = core.trunk.branch();
         batch = new Batch(branch);
         replay = core.replay.branch(batch, core.limits);
         replay.rows.hiding = visibility = new Visibility(core.visibility, replay.rows);

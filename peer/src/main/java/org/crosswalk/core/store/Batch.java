@@ -28,28 +28,13 @@ public final class Batch {
     /** How to take back each change since the first mark, and where in that list each mark stands. */
     private final List<Runnable> undoing = new ArrayList<>();
 
-    private final List<Runnable> keeping = new ArrayList<>();
     private final Deque<Integer> marks = new ArrayDeque<>();
 
-    /** For a branch: the batch that its own counters are added to, and what it does at each {@link #pace}. */
-    private final @Nullable Batch trunk;
-
-    private Runnable pacer;
+    private Runnable pacer = () -> {};
     private long bytesPut;
 
     public Batch(Store store) {
-        this(store, null, () -> {});
-    }
-
-    private Batch(Store store, @Nullable Batch trunk, Runnable pacer) {
         this.store = store;
-        this.trunk = trunk;
-        this.pacer = pacer;
-    }
-
-    /** A batch that lasts many turns, and is then merged or dropped. It may add to counters while this one does. */
-    public Batch branch(Branch branch, Runnable mayPause) {
-        return new Batch(branch, this, mayPause);
     }
 
     /** Another batch of the same store, for what need not be written with the turn. */
@@ -57,12 +42,7 @@ public final class Batch {
         return new Batch(store);
     }
 
-    public void merge(Batch branch) {
-        writes.putAll(branch.writes);
-        branch.counters.forEach(this::count);
-    }
-
-    /** Marks a place in a long loop, at which work on a branch may pause. */
+    /** Marks a place in a long loop, at which the pacer is asked. */
     public void pace() {
         pacer.run();
     }
@@ -104,9 +84,6 @@ public final class Batch {
     }
 
     public long counter(String name) {
-        if (trunk != null) {
-            return trunk.counter(name) + counters.getOrDefault(name, 0L);
-        }
         Long known = counters.get(name);
         if (known != null) {
             return known;
@@ -117,9 +94,9 @@ public final class Batch {
         return value;
     }
 
-    /** Whether a look for what this counts can be spared. A branch has to look, so that it learns of any that come. */
+    /** Whether a look for what this counts can be spared. */
     public boolean hasNone(String counter) {
-        return trunk == null && counter(counter) == 0;
+        return counter(counter) == 0;
     }
 
     /** Taus and counters share their names. */
@@ -137,10 +114,7 @@ public final class Batch {
 
     public void setCounter(String name, long value) {
         long before = counter(name);
-        if (trunk != null) {
-            onUndo(() -> counters.merge(name, before - value, Long::sum));
-            counters.merge(name, value - before, Long::sum);
-        } else if (before != value) {
+        if (before != value) {
             onUndo(() -> counters.put(name, before));
             counters.put(name, value);
             changedCounters.putIfAbsent(name, before);
@@ -183,22 +157,10 @@ public final class Batch {
         }
     }
 
-    /** Does something that cannot be taken back, as soon as the changes so far are kept. */
-    public void onKeep(Runnable action) {
-        if (marks.isEmpty()) {
-            action.run();
-        } else {
-            keeping.add(action);
-            undoing.add(keeping::removeLast);
-        }
-    }
-
     public void keep() {
         marks.pop();
         if (marks.isEmpty()) {
             undoing.clear();
-            keeping.forEach(Runnable::run);
-            keeping.clear();
         }
     }
 

@@ -28,14 +28,12 @@ public final class Branch implements Store {
     private static final int KEYS_AHEAD = 16;
 
     private final Store store;
-    private final Runnable onRead;
     private final Set<ByteBuffer> keys = new HashSet<>();
     private final RangeSet<Key> ranges = TreeRangeSet.create();
     private boolean isOutdated;
 
-    Branch(Store store, Runnable onRead) {
+    Branch(Store store) {
         this.store = store;
-        this.onRead = onRead;
     }
 
     /** Whether something that it has read has changed since. */
@@ -45,14 +43,12 @@ public final class Branch implements Store {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        onRead.run();
         keys.add(ByteBuffer.wrap(key));
         return store.get(key);
     }
 
     @Override
     public void scan(byte[] from, byte[] to, Visitor visitor) {
-        onRead.run();
         for (byte[] first = from; Arrays.compareUnsigned(first, to) < 0; ) {
             List<Chunks.Stored> found = new ArrayList<>();
             store.scan(
@@ -61,7 +57,6 @@ public final class Branch implements Store {
                     ? to
                     : new Encoder().raw(found.getLast().key()).octet(0).toBytes();
             ranges.add(Range.closedOpen(new Key(first), new Key(end)));
-            found.forEach(_ -> onRead.run());
             for (Chunks.Stored next : found) {
                 if (!visitor.visit(next.key(), next.value())) {
                     return;

@@ -12,9 +12,9 @@ public final class Trunk implements Store {
         this.store = store;
     }
 
-    /** It takes the place of any other. {@code onRead} is told of each key that is read through it, and may pause. */
-    public Branch branch(Runnable onRead) {
-        branch = new Branch(store, onRead);
+    /** It takes the place of any other. */
+    public Branch branch() {
+        branch = new Branch(store);
         return branch;
     }
 
