@@ -2,11 +2,13 @@ package org.crosswalk.core.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.boundary.Engine;
@@ -14,6 +16,7 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Edit;
@@ -59,6 +62,8 @@ class MalformedFramesTest {
     /** The index of the frame that each byte is in. */
     private final List<Integer> frameOfByte = new ArrayList<>();
 
+    private MemoryStore northsDisk = new MemoryStore();
+
     @Test
     void noDamageBringsTheReceiverDown() {
         assertThat(isTaken(-1, UnaryOperator.identity())).isTrue();
@@ -72,6 +77,40 @@ class MalformedFramesTest {
                     .doesNotThrowAnyException();
         }
         assertThat(refused[0]).isBetween(1, SEEDS - 1);
+    }
+
+    /** The disk has checksums, so this takes a bug. Then the host can report an exception, but not an endless loop or a full heap. */
+    @Test
+    void aDamagedRecordIsReadOrEndsInAnException() {
+        assertThat(isTaken(-1, UnaryOperator.identity())).isTrue();
+        List<Store.Write> records = new ArrayList<>();
+        northsDisk.scan(
+                new byte[] {0},
+                new byte[] {-1},
+                (key, value) -> value.length == 0 || records.add(new Store.Write(key, value)));
+        int failed = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Store.Write record = records.get(random.nextInt(records.size()));
+            MemoryStore disk = northsDisk.copy();
+            disk.write(List.of(new Store.Write(record.key(), damage(Objects.requireNonNull(record.value()), random))));
+            Throwable failure = catchThrowable(() -> useNorth(disk));
+            if (failure != null) {
+                assertThat(failure).as("seed %d", seed).isInstanceOf(RuntimeException.class);
+                failed++;
+            }
+        }
+        assertThat(failed).isBetween(1, SEEDS - 1);
+    }
+
+    private static void useNorth(Store disk) {
+        Engine north = engine("north", disk);
+        north.submit(0, null, List.of(new Edit.Insert(NORTHS_EXAM, Map.of(0, ID))));
+        north.turn(0, 100_000);
+        north.status();
+        north.steps(0, 10);
+        north.why(NORTHS_EXAM, List.of(ID));
+        NETWORK.peer("north").tables().values().forEach(table -> north.rows(table, null, 10));
     }
 
     @Test
@@ -103,7 +142,8 @@ class MalformedFramesTest {
     }
 
     private boolean isTaken(int damaged, UnaryOperator<byte[]> damage) {
-        Engine north = engine("north");
+        northsDisk = new MemoryStore();
+        Engine north = engine("north", northsDisk);
         Engine south = engine("south");
         north.connected("south", 1);
         south.connected("north", 1);
@@ -134,7 +174,11 @@ class MalformedFramesTest {
     }
 
     private static Engine engine(String name) {
+        return engine(name, new MemoryStore());
+    }
+
+    private static Engine engine(String name, Store disk) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return new PeerEngine(NETWORK, identity, new MemoryStore(), Limits.USUAL);
+        return new PeerEngine(NETWORK, identity, disk, Limits.USUAL);
     }
 }

@@ -1,7 +1,5 @@
 package org.crosswalk.core.store;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.math.BigDecimal;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what an {@link Encoder} wrote. Malformed input ends in a runtime exception, never in a huge allocation. */
 public final class Decoder {
@@ -30,7 +27,6 @@ public final class Decoder {
 
     private final byte[] bytes;
     private int position;
-    private @Nullable Decoder aside;
 
     public Decoder(byte[] bytes) {
         this(bytes, 0);
@@ -44,12 +40,6 @@ public final class Decoder {
     /** Reads a key from just after its key space. */
     public static Decoder ofKey(byte[] key) {
         return new Decoder(key, 1);
-    }
-
-    /** For what was written with {@link Encoder#puttingValuesIn}. */
-    public Decoder takingValuesFrom(Decoder other) {
-        aside = other;
-        return this;
     }
 
     public boolean hasMore() {
@@ -171,8 +161,6 @@ public final class Decoder {
             case Encoder.TIMESTAMP ->
                 new Value.Timestamp(LocalDateTime.ofEpochSecond(signed(), integer(), ZoneOffset.UTC));
             case Encoder.PLACEHOLDER -> new Value.Placeholder(fixed64(), fixed64());
-            case Encoder.ASIDE ->
-                requireNonNull(aside, "no values are set aside").value();
             default -> throw new IllegalArgumentException("no value has the tag " + tag);
         };
     }
@@ -201,11 +189,5 @@ public final class Decoder {
             items.add(each.get());
         }
         return items;
-    }
-
-    public long[] longs() {
-        long[] numbers = new long[count()];
-        Arrays.setAll(numbers, _ -> fixed64());
-        return numbers;
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /** Writes keys, records and frames. No encoding is a prefix of another, and fixed-width numbers sort by size. */
 public final class Encoder {
@@ -24,11 +23,9 @@ public final class Encoder {
     static final int DATE = 7;
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
-    static final int ASIDE = 10;
 
     private byte[] bytes;
     private int size;
-    private @Nullable Encoder aside;
 
     public Encoder() {
         this(64);
@@ -36,12 +33,6 @@ public final class Encoder {
 
     public Encoder(int expectedBytes) {
         bytes = new byte[expectedBytes];
-    }
-
-    /** From now on it writes real values to another encoder, and only marks their places. */
-    public Encoder puttingValuesIn(Encoder other) {
-        aside = other;
-        return this;
     }
 
     public Encoder octet(int octet) {
@@ -101,10 +92,6 @@ public final class Encoder {
     }
 
     public Encoder value(Value value) {
-        if (aside != null && value.isReal()) {
-            aside.value(value);
-            return octet(ASIDE);
-        }
         // The first compiler makes a slow thing of a switch on types.
         if (value instanceof Value.Text text) {
             return octet(TEXT).text(text.value());
@@ -179,14 +166,6 @@ public final class Encoder {
         octet(MOST_IN_ONE_BYTE + length).reserve(length);
         while (length > 0) {
             bytes[size++] = (byte) (number >>> 8 * --length);
-        }
-        return this;
-    }
-
-    public Encoder longs(long[] numbers) {
-        number(numbers.length);
-        for (long number : numbers) {
-            fixed64(number);
         }
         return this;
     }

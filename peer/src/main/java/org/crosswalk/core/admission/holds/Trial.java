@@ -170,7 +170,7 @@ final class Trial {
 
     /** It changes nothing in a row that stands for an id, so all that mention the id stay as they are. */
     private boolean isOneMatchOfMany(Part part, Part.Count count, Row row) {
-        return (row.rel.isBindings || plan.owners.contains(row.rel))
+        return (row.rel.isBindings() || plan.owners.contains(row.rel))
                 && visibility.isPending(part.serial())
                 && !visibility.isHeld(Visibility.echoOf(part.txn()))
                 && row.shownBase == row.base
