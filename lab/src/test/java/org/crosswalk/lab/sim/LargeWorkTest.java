@@ -322,10 +322,13 @@ class LargeWorkTest {
         return !found.isEmpty();
     }
 
+    /** Their sizes, without a note of side's that may share the step. */
     private List<Integer> largeSteps(String... peers) {
         return List.of(peers).stream()
                 .flatMap(peer -> steps.getOrDefault(peer, List.of()).stream())
-                .map(step -> step.changes().size())
+                .map(step -> (int) step.changes().stream()
+                        .filter(change -> !change.table().name().equals("note"))
+                        .count())
                 .filter(size -> size > 10)
                 .toList();
     }

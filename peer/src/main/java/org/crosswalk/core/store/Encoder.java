@@ -91,6 +91,7 @@ public final class Encoder {
         return bytes(text.getBytes(StandardCharsets.UTF_8));
     }
 
+    @SuppressWarnings("JavaLocalDateTimeGetNano") // The seconds are those of the epoch.
     public Encoder value(Value value) {
         // The first compiler makes a slow thing of a switch on types.
         if (value instanceof Value.Text text) {
@@ -165,7 +166,7 @@ public final class Encoder {
         int length = Long.BYTES - Long.numberOfLeadingZeros(number) / 8;
         octet(MOST_IN_ONE_BYTE + length).reserve(length);
         while (length > 0) {
-            bytes[size++] = (byte) (number >>> 8 * --length);
+            bytes[size++] = (byte) (number >>> (8 * --length));
         }
         return this;
     }
