@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest steps of the visible tables, kept for readers that have fallen behind. */
 public final class Steps {
     /** A heavier step is stored in parts, and a page of steps ends here. */
-    private static final int MOST_WEIGHT = 20_000;
+    private static final int MOST_WEIGHT = 2_000;
 
     private List<Step> fresh = new ArrayList<>();
     private final Plan plan;
