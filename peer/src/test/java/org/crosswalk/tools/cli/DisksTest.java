@@ -98,7 +98,8 @@ class DisksTest {
         await("what south enters still arrives", () -> site.students("north") == 20);
 
         disk.fillUpTo(0);
-        site.client("south").commit(insertStudents(1000, 5000));
+        // More than fits into the space that the store has reserved for its log.
+        site.client("south").commit(insertStudents(1000, 15_000));
         await("a write has failed", () -> client.status().state().equals("failed"));
         assertError(() -> client.commit(insertStudents(10, 10)), 507, "disk is full");
         assertThat(site.students("north")).isEqualTo(20);
@@ -108,14 +109,14 @@ class DisksTest {
         await("north is ready", () -> client.status().state().equals("ready"));
         client.commit(insertStudents(10, 10));
         site.settle();
-        assertThat(List.of(site.students("north"), site.students("south"))).containsOnly(5030);
+        assertThat(List.of(site.students("north"), site.students("south"))).containsOnly(15_030);
 
         site.kill("north");
         disk.fillUpTo(0);
         assertThat(run(1, "up", site.net(), "--data", site.data())).contains("No space left");
         disk.makeRoom();
         site.up();
-        assertThat(site.students("north")).isEqualTo(5030);
+        assertThat(site.students("north")).isEqualTo(15_030);
     }
 
     @Test
