@@ -23,7 +23,19 @@ With the first two cures, both cases of `LostDiskTest` passed, and the storm's s
 
 ## Late parts
 Timelines cannot tell the part of a wave that had shown from one that has come since. In each case that was traced the wait was under 400 ms, because a recovery ends just as the outage that held it up does.
-So the peer takes part at once, and lets clients in when nothing from before its repair waits, or after 2 s. That narrows the window and does not close it, and the manual says so.
+So the peer takes part at once, and lets clients in when nothing from before its repair waits, or after a time.
+
+**That 2 s would do was a wrong guess.** On real processes, with three recoveries and a mute link at once, a first read went back in 566 rows. `OverlappingLossesTest` plays such faults in virtual time:
+
+| build | seeds in which a row goes back |
+|---|---|
+| 2 s for all | 14 of 200 (100 to 299) |
+| a wave that had shown does not wait for its origin's repair, and the peer waits 20 s for any that may have shown | 4 of 300 (0 to 299) |
+
+In three of those four, a neighbour had lost its disk too, so the long wait now covers all older waves then. The fourth was at a healthy peer: two repairs had rewritten one event in turn, and the second showed first.
+A retraction now needs the wave that had brought what it takes back.
+
+Waiting without end would close the window, and keep a campus down for as long as another is away.
 
 ## A request that is sent again
 A restored peer with no neighbour cannot tell a lost request's id from a new one. Refusing all ids would stop every careful client on an offline laptop. Voiding the second commit later would orphan the edits that were made on top of it.

@@ -8,9 +8,11 @@ import org.crosswalk.model.value.Tau;
 /** What must hold of a frame's parts beyond that they decode. Each check returns its argument, or throws some runtime exception. */
 final class FrameChecks {
     private final Plan plan;
+    private final HeadChecks heads;
 
     FrameChecks(Plan plan) {
         this.plan = plan;
+        heads = new HeadChecks(plan);
     }
 
     static void require(boolean condition, String otherwise) {
@@ -73,5 +75,6 @@ final class FrameChecks {
                     "a change by another link's mapping");
         }
         require(change.body.cells().length <= change.landing(plan).width, "a row that is wider than its table");
+        require(change.head == Plan.SCOUT || heads.fits(change), "a value that its mapping does not write");
     }
 }

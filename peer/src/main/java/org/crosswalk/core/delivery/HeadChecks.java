@@ -1,0 +1,62 @@
+package org.crosswalk.core.delivery;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Value;
+
+/** Says whether a change keeps to the columns of the head that it names. Constants are not checked: a row that comes home has its key there. */
+final class HeadChecks {
+    private final Plan plan;
+    /** By head: that atom in each text that its mapping has had. */
+    private final Map<Integer, List<Mapping.Atom>> texts = new HashMap<>();
+
+    HeadChecks(Plan plan) {
+        this.plan = plan;
+    }
+
+    boolean fits(Change change) {
+        for (Mapping.Atom atom : texts.computeIfAbsent(change.head, this::textsOf)) {
+            if (hasKeyOf(atom, change.row) && hasCellsOf(atom, change.body.cells())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Mapping.Atom> textsOf(int head) {
+        return plan.atlas.numbers.versions().stream()
+                .filter(version -> version.number() == head / Plan.HEADS - 1)
+                .map(version -> version.mapping().head().get(head % Plan.HEADS))
+                .toList();
+    }
+
+    private boolean hasKeyOf(Mapping.Atom atom, List<Value> address) {
+        return address.size() == atom.table().key().size()
+                || !plan.open(address).equals(address);
+    }
+
+    private static boolean hasCellsOf(Mapping.Atom atom, Cell[] cells) {
+        for (int column = 0; column < cells.length; column++) {
+            for (Cell cell = cells[column]; cell != null; cell = cell.next()) {
+                if (cell.value().isReal() && !writes(atom, column)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static boolean writes(Mapping.Atom atom, int column) {
+        for (Mapping.Term term : atom.terms()) {
+            if (term.column() == column) {
+                return true;
+            }
+        }
+        return atom.table().key().contains(column);
+    }
+}
