@@ -6,9 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
-import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import org.crosswalk.core.boundary.Conflicts;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Ready;
@@ -32,12 +29,12 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** An engine whose clients know some placeholders by their aliases. */
-public final class AliasEngine implements Engine {
-    private final Engine core;
+public final class AliasEngine extends ForwardingEngine {
+
     private final Aliases aliases;
 
     private AliasEngine(Engine core, Aliases aliases) {
-        this.core = core;
+        super(core);
         this.aliases = aliases;
     }
 
@@ -132,7 +129,7 @@ public final class AliasEngine implements Engine {
 
     @Override
     public Search<Optional<Receipt>> receipt(TransactionId transaction, List<TransactionId> carriers) {
-        return new Shown<>(core.receipt(transaction, carriers), receipt -> receipt.map(this::shown));
+        return new Shown<>(core.receipt(transaction, carriers), receipt -> receipt.map(this::shownReceipt));
     }
 
     @Override
@@ -158,30 +155,8 @@ public final class AliasEngine implements Engine {
     }
 
     @Override
-    public Optional<List<Step>> steps(long after, int limit) {
-        return core.steps(after, limit).map(this::shownSteps);
-    }
-
-    @Override
-    public Optional<Step.Part> part(long step, byte @Nullable [] place) {
-        return core.part(step, place)
-                .map(part -> new Step.Part(part.transactions(), shownChanges(part.changes()), part.next()));
-    }
-
-    @Override
     public List<Step.Change> rows(Table table, @Nullable List<Value> afterKey, int limit) {
         return shownChanges(core.rows(table, afterKey == null ? null : aliases.meant(afterKey), limit));
-    }
-
-    private List<Step> shownSteps(List<Step> steps) {
-        return steps.stream()
-                .map(step -> new Step(
-                        step.number(), step.transactions(), shownChanges(step.changes()), step.changesInParts()))
-                .toList();
-    }
-
-    private List<Step.Change> shownChanges(List<Step.Change> changes) {
-        return changes.stream().map(aliases::shown).toList();
     }
 
     private Ready.Answer shown(Ready.Answer answer) {
@@ -195,7 +170,13 @@ public final class AliasEngine implements Engine {
                 some.count(), some.rows().stream().map(aliases::shown).toList());
     }
 
-    private Hold shown(Hold hold) {
+    @Override
+    Step.Change shown(Step.Change change) {
+        return aliases.shown(change);
+    }
+
+    @Override
+    Hold shown(Hold hold) {
         return new Hold(
                 hold.transaction(),
                 hold.reason(),
@@ -222,7 +203,8 @@ public final class AliasEngine implements Engine {
         return source.withValue(aliases.shown(source.value()));
     }
 
-    private Loss shown(Loss of) {
+    @Override
+    Loss shown(Loss of) {
         return new Loss(
                 of.table(),
                 aliases.shown(of.key()),
@@ -232,97 +214,8 @@ public final class AliasEngine implements Engine {
                 of.isCollision());
     }
 
-    private Receipt shown(Receipt of) {
-        return new Receipt(
-                of.state(),
-                of.hold() == null ? null : shown(of.hold()),
-                of.loss() == null ? null : shown(of.loss()),
-                of.isRemoved(),
-                of.deletesRowsOf(),
-                of.acceptsDelete(),
-                of.recipients(),
-                of.isPassing());
-    }
-
-    private record Shown<T>(Search<T> search, UnaryOperator<T> showing) implements Search<T> {
-        @Override
-        public boolean advance() {
-            return search.advance();
-        }
-
-        @Override
-        public T result() {
-            return showing.apply(search.result());
-        }
-    }
-
     @Override
     public List<Value> reserveIds(Table table, int column, int count) {
         return core.reserveIds(table, column, count);
-    }
-
-    @Override
-    public void connected(String neighbour, long connection) {
-        core.connected(neighbour, connection);
-    }
-
-    @Override
-    public void disconnected(String neighbour, long connection) {
-        core.disconnected(neighbour, connection);
-    }
-
-    @Override
-    public boolean receive(String neighbour, long connection, byte[] frame) {
-        return core.receive(neighbour, connection, frame);
-    }
-
-    @Override
-    public void heardBusy(String neighbour, long connection) {
-        core.heardBusy(neighbour, connection);
-    }
-
-    @Override
-    public void noteKeys(long revocations, ToLongFunction<String> keyOf) {
-        core.noteKeys(revocations, keyOf);
-    }
-
-    @Override
-    public void setOffline(boolean offline) {
-        core.setOffline(offline);
-    }
-
-    @Override
-    public void close() {
-        core.close();
-    }
-
-    @Override
-    public void took(long ms) {
-        core.took(ms);
-    }
-
-    @Override
-    public long stepSeries() {
-        return core.stepSeries();
-    }
-
-    @Override
-    public LongUnaryOperator streamSeries() {
-        return core.streamSeries();
-    }
-
-    @Override
-    public long lastStep() {
-        return core.lastStep();
-    }
-
-    @Override
-    public long clock() {
-        return core.clock();
-    }
-
-    @Override
-    public void forgetSteps(long upTo) {
-        core.forgetSteps(upTo);
     }
 }

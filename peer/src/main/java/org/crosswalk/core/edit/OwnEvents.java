@@ -94,7 +94,7 @@ final class OwnEvents {
             Editor.require(
                     !column.notNull() || !(draft.values[c] instanceof Value.Null),
                     "not_null",
-                    () -> draft.rel.table.name() + "." + column.name() + " must not be NULL");
+                    () -> draft.rel.table.title() + "." + column.name() + " must not be NULL");
         }
     }
 

@@ -263,7 +263,7 @@ public final class Undoing {
                             || item(change).stateAt(target.previous()).marks().stream()
                                     .anyMatch(mark -> mark.column() == column),
                     "not_null",
-                    () -> change.rel.table.name() + "." + declared.name() + " must not be NULL");
+                    () -> change.rel.table.title() + "." + declared.name() + " must not be NULL");
         }
     }
 }

@@ -88,6 +88,10 @@ public record Cell(
         return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
     }
 
+    Cell withValue(Value same) {
+        return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, next);
+    }
+
     Cell replaced() {
         return kind == Kind.ENTERED ? with(value, Kind.REPLACED) : this;
     }

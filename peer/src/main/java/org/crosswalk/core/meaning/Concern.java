@@ -160,6 +160,9 @@ public final class Concern {
                 target.isCounted,
                 target.circularGuards,
                 table.key().stream().map(table.columns()::get).toList(),
+                target.atom.terms().stream()
+                        .map(term -> table.columns().get(term.column()).type())
+                        .toList(),
                 table.uniques(),
                 table.foreignKeys(),
                 IntStream.range(0, table.columns().size())

@@ -193,7 +193,10 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                         table.key().size() == 1 && unique.stream().map(row::get).allMatch(Value::isReal))
                 .findFirst()
                 .map(unique -> plan.oldNames.ofCode(
-                        plan.peers.get(plan.self), table, unique, Lists.transform(unique, row::get)));
+                        plan.peers.get(plan.self),
+                        plan.atlas.numbers.withFirstColumns(plan.rel(table.name()).id),
+                        unique,
+                        Lists.transform(unique, row::get)));
     }
 
     /** An old name stands for the row that had certain UNIQUE values. Any other value is itself. */

@@ -92,6 +92,9 @@ final class Merge {
         if (!typed.isEmpty()) {
             type(typed, cells, filler);
         }
+        if (rel.isRetyped(column)) {
+            cells.replaceAll(cell -> rel.refitted(column, cell));
+        }
         if (cells.size() > 1) {
             dropResultsOfOperands(cells);
             cells.sort(rel.trust::compareStrength);

@@ -93,6 +93,7 @@ public final class Rel {
     private final List<String> indexes;
 
     private final List<Value> firstDefaults;
+    private final BitSet retyped = new BitSet();
 
     Rel(
             Atlas atlas,
@@ -108,6 +109,10 @@ public final class Rel {
         this.indexes = new ArrayList<>(indexes);
         trust = new TableTrust(atlas, atlas.peerName(peer), id, table);
         firstDefaults = atlas.numbers.firstDefaults(id);
+        for (int c = 0; c < Math.min(width, firstDefaults.size()); c++) {
+            Type first = atlas.numbers.withFirstColumns(id).columns().get(c).type();
+            retyped.set(c, !first.storesLike(table.columns().get(c).type()));
+        }
         this.atlas = atlas;
         authors = new Authors(atlas);
         this.peer = peer;
@@ -154,7 +159,7 @@ public final class Rel {
     List<Value> oldNames(Value[] row) {
         return names.ofRow(
                 atlas.peerName(peer),
-                table,
+                atlas.numbers.withFirstColumns(id),
                 Arrays.stream(row).map(Unknown::usual).toArray(Value[]::new));
     }
 
@@ -180,7 +185,7 @@ public final class Rel {
     Value blank(int column, List<Value> rowKey) {
         return names.ofCell(
                 atlas.peerName(peer),
-                table,
+                atlas.numbers.withFirstColumns(id),
                 column,
                 rowKey.stream().map(Unknown::usual).toList());
     }
@@ -251,6 +256,7 @@ public final class Rel {
                 canMove,
                 hasOneRowForABirth,
                 hasRows && atlas.recursion.isAround(id),
+                table.title(),
                 table.columns().subList(0, columns),
                 table.foreignKeys(),
                 marked(mayBeUnknown),
@@ -287,6 +293,15 @@ public final class Rel {
     /** What an own insert has in a column that it leaves out. Once the default is another, inserts log that. */
     public Value firstDefault(int column) {
         return column < firstDefaults.size() ? firstDefaults.get(column) : Value.NULL;
+    }
+
+    /** A value that was stored before its column's type was widened, as that stores it now. */
+    Cell refitted(int column, Cell cell) {
+        return cell.withValue(table.columns().get(column).type().fitOrKeep(cell.value()));
+    }
+
+    boolean isRetyped(int column) {
+        return retyped.get(column);
     }
 
     public int place(int column) {

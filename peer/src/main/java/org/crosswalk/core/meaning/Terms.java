@@ -120,7 +120,10 @@ final class Terms {
         Value id = !hasNull && !owner.standsForItsSource
                 ? Unknown.CODE.like(
                         speaker.plan.oldNames.ofCode(
-                                rule.mapping.target(), owner.atom.table(), rule.naming(slot), code),
+                                rule.mapping.target(),
+                                speaker.plan.atlas.numbers.withFirstColumns(owner.table),
+                                rule.naming(slot),
+                                code),
                         0)
                 : oldName(slot, Stream.of(owner.anchor)) instanceof Value old
                         ? old

@@ -57,7 +57,7 @@ public final class Atlas {
     public static Atlas of(Network network) {
         Atlas atlas = KNOWN.get(network);
         if (atlas == null) {
-            atlas = new Atlas(network);
+            atlas = new Atlas(network.stored());
             KNOWN.put(network, atlas);
         }
         return atlas;

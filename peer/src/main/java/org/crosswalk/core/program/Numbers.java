@@ -45,11 +45,13 @@ public final class Numbers {
     private final Set<String> withoutAddress = new HashSet<>();
     private final List<TableName> tables = new ArrayList<>();
     private final Map<TableName, Integer> tableNumbers = new HashMap<>();
-    private final Map<Integer, List<Value>> firstDefaults = new HashMap<>();
+    /** By table, each column as it came. */
+    private final Map<Integer, List<Table.Column>> firstColumns = new HashMap<>();
     /** For each peer its neighbours in the order in which it met them, with the last edition that changed a mapping between the two. */
     private final Map<String, Map<String, Tau>> links = new HashMap<>();
 
     private final Network first;
+    private final Map<Integer, Table> asFirstNamed = new HashMap<>();
     private final List<Version> versions;
     private final List<Mapping> mappings = new ArrayList<>();
 
@@ -90,8 +92,10 @@ public final class Numbers {
 
     private void noteTable(String peer, Table table) {
         numberTable(peer, table.name());
-        List<Value> known = firstDefaults.computeIfAbsent(table(peer, table.name()), _ -> new ArrayList<>());
-        table.columns().stream().skip(known.size()).toList().forEach(column -> known.add(column.defaultValue()));
+        int number = table(peer, table.name());
+        List<Table.Column> known = firstColumns.computeIfAbsent(number, _ -> new ArrayList<>());
+        known.addAll(table.columns().stream().skip(known.size()).toList());
+        asFirstNamed.put(number, known.equals(table.columns()) ? table : table.withColumns(known));
     }
 
     private void numberTable(String peer, String table) {
@@ -188,7 +192,14 @@ public final class Numbers {
 
     /** For each column of a table the default that it came with. Empty for a peer's bindings. */
     public List<Value> firstDefaults(int table) {
-        return List.copyOf(firstDefaults.getOrDefault(table, List.of()));
+        return firstColumns.getOrDefault(table, List.of()).stream()
+                .map(Table.Column::defaultValue)
+                .toList();
+    }
+
+    /** With each column as it came. Placeholders are named after those, so that renaming one renames none. */
+    public Table withFirstColumns(int table) {
+        return requireNonNull(asFirstNamed.get(table));
     }
 
     Peer peerOfTable(int number) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.crosswalk.core.aliases.AliasEngine;
+import org.crosswalk.core.aliases.AlteredEngine;
 import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
@@ -28,6 +29,12 @@ public final class Engines {
 
     /** A store with a picture shows that, until it {@linkplain Picture#hasServed has served} and is dropped. */
     public static Engine open(
+            Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
+        return AlteredEngine.open(
+                network, identity.name(), stored -> openStored(stored, identity, store, limits, coroutines));
+    }
+
+    private static Engine openStored(
             Network network, Identity identity, Store store, Limits limits, Function<Runnable, Coroutine> coroutines) {
         Supplier<PeerEngine> core = () -> new PeerEngine(network, identity, store, limits, coroutines, Remains::new);
         if (!Picture.isIn(store)) {

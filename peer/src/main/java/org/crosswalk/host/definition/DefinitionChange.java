@@ -1,10 +1,13 @@
 package org.crosswalk.host.definition;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,9 +27,15 @@ import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** What a new definition would change. Tables are named as {@code peer.table}. */
+/** What a new definition would change. It compares stored tables, which are named as {@code peer.table}. */
 public record DefinitionChange(Network before, Network after) {
+    public DefinitionChange {
+        before = before.stored();
+        after = after.stored();
+    }
+
     public record Difference(Set<String> added, Set<String> changed, Set<String> removed) {
         Stream<String> all() {
             return Stream.of(added, changed, removed).flatMap(Set::stream);
@@ -52,8 +61,8 @@ public record DefinitionChange(Network before, Network after) {
             staying()
                     .forEach(peer -> network.peer(peer)
                             .tables()
-                            .forEach((name, table) ->
-                                    tables.put(peer + "." + name, List.of(table.columns(), constraints(table)))));
+                            .forEach((name, table) -> tables.put(
+                                    peer + "." + name, List.of(table.title(), table.columns(), constraints(table)))));
             return tables;
         });
     }
@@ -78,22 +87,18 @@ public record DefinitionChange(Network before, Network after) {
         return staying().stream()
                 .flatMap(peer -> before.peer(peer).tables().values().stream()
                         .flatMap(old -> danger(old, after.peer(peer), defaults).stream()
-                                .map(danger -> "in table %s.%s, %s".formatted(peer, old.name(), danger))))
+                                .map(danger -> "in table %s.%s, %s".formatted(peer, old.title(), danger))))
                 .toList();
     }
 
     private static Optional<String> danger(Table old, Peer peer, FirstDefaults defaults) {
         Table table = peer.tables().get(old.name());
         if (table == null) {
-            return Optional.of("rows may have been entered, so it cannot be removed or renamed");
+            return Optional.of("rows may have been entered, so it cannot be removed, nor renamed but by ALTER TABLE");
         }
         for (int i = 0; i < old.columns().size(); i++) {
-            Table.Column was = old.columns().get(i);
-            if (table.position(was.name()) != i
-                    || !table.columns().get(i).type().equals(was.type())) {
-                return Optional.of(
-                        "column %d is no longer %s %s, and a column cannot be removed, renamed, moved or given another type"
-                                .formatted(i + 1, was.name(), was.type()));
+            if (danger(old, table, i) instanceof String danger) {
+                return Optional.of(danger);
             }
         }
         for (int i = old.columns().size(); i < table.columns().size(); i++) {
@@ -106,6 +111,63 @@ public record DefinitionChange(Network before, Network after) {
             }
         }
         return table.key().equals(old.key()) ? Optional.empty() : Optional.of("the primary key has changed");
+    }
+
+    private static @Nullable String danger(Table old, Table table, int position) {
+        Table.Column was = old.columns().get(position);
+        Table.Column now = position < table.columns().size() ? table.columns().get(position) : null;
+        if (was.isDropped()) {
+            return now != null && now.isDropped()
+                    ? null
+                    : "a dropped column must stay in the CREATE TABLE, and its DROP COLUMN after it";
+        } else if (now == null
+                || !(now.name().equals(was.name())
+                        || now.firstName().equals(was.firstName())
+                        || now.firstName().equals(was.name()))) {
+            return "column %d is no longer %s %s, and a column cannot be moved, nor removed or renamed but by ALTER TABLE"
+                    .formatted(position + 1, was.name(), was.type());
+        } else if (!now.type().isAtLeast(was.type())) {
+            return "column %d is no longer %s %s, and a type can only be widened"
+                    .formatted(position + 1, was.name(), was.type());
+        }
+        boolean isInAKey = Stream.of(
+                        List.of(table.key()),
+                        table.uniques(),
+                        Lists.transform(table.foreignKeys(), Table.ForeignKey::columns))
+                .flatMap(List::stream)
+                .anyMatch(key -> key.contains(position));
+        return isInAKey && !now.type().storesLike(was.type())
+                ? "column " + was.name()
+                        + " is part of a key, so it must keep its kind of number and its digits after the point"
+                : null;
+    }
+
+    /** As {@code peer.table.column}. */
+    public List<String> droppedColumns() {
+        List<String> dropped = new ArrayList<>();
+        for (String peer : staying()) {
+            for (Table old : before.peer(peer).tables().values()) {
+                Streams.forEachPair(
+                        old.columns().stream(),
+                        after.peer(peer).tables().getOrDefault(old.name(), old).columns().stream(),
+                        (was, now) -> {
+                            if (now.isDropped() && !was.isDropped()) {
+                                dropped.add(peer + "." + old.title() + "." + was.name());
+                            }
+                        });
+            }
+        }
+        return dropped;
+    }
+
+    /** A table under its new name. Any other text stays. */
+    public String title(String table) {
+        List<String> parts = Splitter.on('.').limit(2).splitToList(table);
+        return parts.size() == 2
+                        && after.peers().get(parts.getFirst()) instanceof Peer peer
+                        && peer.tables().get(parts.getLast()) instanceof Table stored
+                ? peer.name() + "." + stored.title()
+                : table;
     }
 
     /** A column that may be NULL and has no default is no part of them. */

@@ -12,8 +12,8 @@ import org.crosswalk.model.network.Table.Action;
 record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree, Problems problems) {
     /** Gives nothing if it relies on the parent's primary key, and the lack of that has been reported. */
     void resolve(TableDraft childDraft, TableDraft parentDraft, Consumer<Table.ForeignKey> result) {
-        Table child = childDraft.build(List.of());
-        Table parent = parentDraft.build(List.of());
+        Table child = childDraft.build();
+        Table parent = parentDraft.build();
         List<Integer> named = tree.columnList() == null ? parent.key() : parentDraft.positions(tree.columnList());
         if (parent.key().isEmpty()) {
             return;
@@ -22,14 +22,14 @@ record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree,
             throw new Mistake(
                     tree,
                     "the foreign key has " + columns.size() + " column(s), but refers to " + named.size() + " of table "
-                            + parent.name());
+                            + parent.title());
         }
         List<Integer> target = Stream.concat(Stream.of(parent.key()), parent.uniques().stream())
                 .filter(unique -> Set.copyOf(unique).equals(Set.copyOf(named)))
                 .findFirst()
                 .orElseThrow(() -> new Mistake(
                         tree,
-                        "a foreign key must refer to a PRIMARY KEY or to UNIQUE columns, and " + parent.name() + " "
+                        "a foreign key must refer to a PRIMARY KEY or to UNIQUE columns, and " + parent.title() + " "
                                 + Lexemes.source(tree.columnList()) + " is neither"));
         List<Integer> ordered = target.stream()
                 .map(column -> columns.get(named.indexOf(column)))
@@ -46,13 +46,10 @@ record Reference(List<Integer> columns, DefinitionParser.ReferencesContext tree,
 
     /** Keys are matched by equality, and equal decimals have equal scales. */
     private void checkTypes(Table.Column from, Table parent, Table.Column to) {
-        boolean sameScale = !from.type().kind().isNumeric()
-                || (from.type().scale() == to.type().scale()
-                        && (from.type().size() == 0) == (to.type().size() == 0));
-        if (from.type().kind() != to.type().kind() || !sameScale) {
+        if (!from.type().storesLike(to.type())) {
             throw new Mistake(
                     tree,
-                    "type mismatch: column " + from.name() + " is " + from.type() + ", but refers to " + parent.name()
+                    "type mismatch: column " + from.name() + " is " + from.type() + ", but refers to " + parent.title()
                             + "." + to.name() + ", which is " + to.type());
         }
     }

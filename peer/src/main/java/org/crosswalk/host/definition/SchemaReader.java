@@ -7,14 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.antlr.v4.runtime.Token;
 import org.crosswalk.host.definition.syntax.DefinitionParser;
 import org.crosswalk.model.network.Table;
 
-/** Reads one schema.sql. Statements may come in any order, so it takes columns, then rules, then references. */
+/** Reads one schema.sql. Statements may come in any order, so it takes columns, then rules, then references. Only one that
+ * renames, retypes or drops something has its place: all before it is read first. */
 final class SchemaReader {
     private final Problems problems;
     private final Dump dump = new Dump();
@@ -22,6 +22,8 @@ final class SchemaReader {
     private final Set<String> unreadable = new HashSet<>();
     private final List<DefinitionParser.AlterTableContext> alterations = new ArrayList<>();
     private final List<DefinitionParser.CreateIndexContext> indexes = new ArrayList<>();
+    private final List<DefinitionParser.SchemaStatementContext> fromFirstChange = new ArrayList<>();
+    private final Set<String> firstNames = new HashSet<>();
     private final Set<String> indexNames = new HashSet<>();
 
     private SchemaReader(Problems problems) {
@@ -52,7 +54,18 @@ final class SchemaReader {
                     .forEach(token -> unreadable.add(Lexemes.unquoted(token).toLowerCase(Locale.ROOT)));
             throw mistake;
         }
-        if (tree.createTable() != null) {
+        if (tree.changeTable() != null || !fromFirstChange.isEmpty()) {
+            fromFirstChange.add(tree);
+        } else {
+            take(tree);
+        }
+    }
+
+    private void take(DefinitionParser.SchemaStatementContext tree) {
+        if (tree.changeTable() != null) {
+            readPending();
+            withTable(tree.changeTable().table, problems, draft -> change(tree.changeTable(), draft));
+        } else if (tree.createTable() != null) {
             createTable(tree.createTable());
         } else if (tree.createIndex() != null) {
             indexes.add(tree.createIndex());
@@ -73,10 +86,47 @@ final class SchemaReader {
         if (earlier != null) {
             throw new Mistake(
                     draft.line(), "duplicate table " + draft.name() + ", first defined on line " + earlier.line());
+        } else if (!firstNames.add(draft.name()) && !unreadable.contains(draft.name())) {
+            throw new Mistake(
+                    draft.line(),
+                    "a table that has been renamed was created as " + draft.name()
+                            + "; create this one under another name, and rename it");
+        }
+    }
+
+    private void change(DefinitionParser.ChangeTableContext tree, TableDraft draft) {
+        if (tree.column != null) {
+            draft.changeColumn(tree);
+            requireNoneRefersToDropped(draft.build(), tree);
+        } else if (drafts.containsKey(Lexemes.name(tree.newName))) {
+            throw new Mistake(tree, "duplicate table " + Lexemes.name(tree.newName));
+        } else {
+            List<TableDraft> all = List.copyOf(drafts.values());
+            draft.rename(Lexemes.name(tree.newName));
+            drafts.clear();
+            all.forEach(each -> drafts.put(each.name(), each));
+        }
+    }
+
+    private void requireNoneRefersToDropped(Table parent, DefinitionParser.ChangeTableContext tree) {
+        for (TableDraft child : drafts.values()) {
+            if (child.build().foreignKeys().stream()
+                    .filter(key -> key.parent().equals(parent.name()))
+                    .flatMap(key -> key.parentColumns().stream())
+                    .anyMatch(column -> parent.columns().get(column).isDropped())) {
+                throw new Mistake(
+                        tree, "a foreign key of " + child.name() + " refers to that column, so it cannot be dropped");
+            }
         }
     }
 
     private Schema finish() {
+        fromFirstChange.forEach(tree -> problems.attempt(() -> take(tree)));
+        readPending();
+        return new Schema(Collections.unmodifiableSequencedMap(PresentTables.of(drafts.values())), unreadable, false);
+    }
+
+    private void readPending() {
         for (DefinitionParser.AlterTableContext tree : alterations) {
             withTable(
                     tree.name(),
@@ -92,18 +142,19 @@ final class SchemaReader {
             }
         }
         indexes.forEach(tree -> withTable(tree.table, problems, draft -> index(tree, draft)));
-        SequencedMap<String, Table> tables = new LinkedHashMap<>();
+
         for (TableDraft draft : drafts.values()) {
-            List<Table.ForeignKey> foreignKeys = new ArrayList<>();
+
             for (Reference reference : draft.references()) {
                 withTable(
                         reference.tree().name(),
                         reference.problems(),
-                        parent -> reference.resolve(draft, parent, foreignKeys::add));
+                        parent -> reference.resolve(draft, parent, draft::addForeignKey));
             }
-            tables.put(draft.name(), draft.build(foreignKeys));
+            draft.references().clear();
         }
-        return new Schema(Collections.unmodifiableSequencedMap(tables), unreadable, false);
+        alterations.clear();
+        indexes.clear();
     }
 
     private void index(DefinitionParser.CreateIndexContext tree, TableDraft draft) {

@@ -10,6 +10,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.crosswalk.host.definition.syntax.DefinitionParser;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Type.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class TableDraft {
     static final int MAX_COLUMNS = 1000;
 
-    private final String name;
+    private final String firstName;
     private final int line;
     private final Problems problems;
     private final List<Table.Column> columns = new ArrayList<>();
@@ -27,12 +28,16 @@ final class TableDraft {
     private final List<Table.Check> checks = new ArrayList<>();
     private final List<Reference> references = new ArrayList<>();
     private final Map<Integer, Table.Generator> generators = new HashMap<>();
+
+    private final Set<Table.ForeignKey> foreignKeys = new LinkedHashSet<>();
+    private String name;
     private List<Integer> key = List.of();
     private boolean keyDeclared;
     private boolean hasAllColumns = true;
 
     TableDraft(String name, int line, Problems problems) {
         this.name = name;
+        firstName = name;
         this.line = line;
         this.problems = problems;
     }
@@ -62,6 +67,7 @@ final class TableDraft {
         }
         List<Integer> position = List.of(columns.size());
         columns.add(column);
+
         details.attempt(() -> setGenerator(position.getFirst(), Generators.of(tree, column)));
         for (DefinitionParser.ColumnConstraintContext constraint : tree.columnConstraint()) {
             keyDeclared |= constraint.PRIMARY() != null;
@@ -80,12 +86,16 @@ final class TableDraft {
 
     private void forbidNull(int position) {
         Table.Column column = columns.get(position);
-        columns.set(position, new Table.Column(column.name(), column.type(), true, column.defaultValue()));
+        columns.set(
+                position,
+                new Table.Column(column.name(), column.type(), true, column.defaultValue(), column.firstName()));
     }
 
     void readRules() {
         rules.forEach(Runnable::run);
+        rules.clear();
         if (!keyDeclared) {
+            keyDeclared = true;
             problems.add(new Mistake(line, "table " + name + " has no PRIMARY KEY; every table needs one"));
         }
     }
@@ -149,16 +159,70 @@ final class TableDraft {
         return columns.stream().map(Table.Column::name).toList();
     }
 
-    Table build(List<Table.ForeignKey> foreignKeys) {
+    void rename(String other) {
+        name = other;
+    }
+
+    /** Renames, drops or retypes a column. All earlier rules must have been read. */
+    void changeColumn(DefinitionParser.ChangeTableContext tree) {
+        int position = position(tree.column);
+        Table.Column old = columns.get(position);
+        if (tree.DROP() != null) {
+            drop(position, tree);
+        } else if (tree.typeName() != null) {
+            Type type = TypeNames.type(tree.typeName());
+            if (!type.isAtLeast(old.type())) {
+                throw new Mistake(tree, "a type can only be widened, and " + type + " is not wider than " + old.type());
+            }
+            columns.set(
+                    position,
+                    new Table.Column(
+                            old.name(), type, old.notNull(), type.fitOrKeep(old.defaultValue()), old.firstName()));
+        } else if (names().contains(Lexemes.name(tree.newName))) {
+            throw new Mistake(tree, "duplicate column " + Lexemes.name(tree.newName) + " in table " + name);
+        } else {
+            columns.set(
+                    position,
+                    new Table.Column(
+                            Lexemes.name(tree.newName),
+                            old.type(),
+                            old.notNull(),
+                            old.defaultValue(),
+                            old.firstName()));
+        }
+    }
+
+    /** As in PostgreSQL, the rules and indexes that name it go with it. */
+    private void drop(int position, ParserRuleContext tree) {
+        if (key.contains(position)) {
+            throw new Mistake(
+                    tree, "column " + columns.get(position).name() + " is in the PRIMARY KEY, so it cannot be dropped");
+        }
+        columns.set(position, columns.get(position).dropped());
+        uniques.removeIf(unique -> unique.contains(position));
+        indexes.removeIf(index -> index.contains(position));
+        checks.removeIf(check -> check.condition().slots().contains(position));
+        foreignKeys.removeIf(reference -> reference.columns().contains(position));
+        generators.remove(position);
+    }
+
+    void addForeignKey(Table.ForeignKey reference) {
+        foreignKeys.add(reference);
+    }
+
+    /** As it is stored. */
+    Table build() {
         return new Table(
-                name,
+                firstName,
                 List.copyOf(columns),
                 key,
                 uniques.stream().filter(unique -> !unique.equals(key)).toList(),
-                foreignKeys.stream().distinct().toList(),
+                List.copyOf(foreignKeys),
                 List.copyOf(checks),
                 List.copyOf(indexes),
-                Map.copyOf(generators));
+                Map.copyOf(generators),
+                name,
+                null);
     }
 
     String name() {

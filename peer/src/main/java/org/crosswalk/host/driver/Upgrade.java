@@ -34,7 +34,7 @@ public final class Upgrade {
     public static void begin(DataFolder data, Network network, String name, Credentials credentials)
             throws IOException {
         LOG.info("converting the data of an earlier release");
-        Plan plan = new Plan(network, name, credentials.networkKey(), credentials.peerKey());
+        Plan plan = new Plan(network.stored(), name, credentials.networkKey(), credentials.peerKey());
         DiskVersion lastSeen = new LastVersion(credentials).read();
         data.convert(credentials, (old, next) -> Conversion.convert(old, plan, lastSeen, next));
     }

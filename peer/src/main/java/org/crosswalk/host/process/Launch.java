@@ -67,11 +67,11 @@ public record Launch(Sources sources, Network network, String warning, boolean i
         try {
             Sources edited = applied.proposed();
             DefinitionChange change = new DefinitionChange(before, edited.equals(inForce) ? before : edited.read());
-            if (change.after().equals(before)) {
+            if (change.after().equals(change.before())) {
                 return new Launch(inForce, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.
-            boolean isHarmless = change.after().meansTheSameAs(before);
+            boolean isHarmless = change.after().meansTheSameAs(change.before());
             if (isHarmless && Files.isWritable(folder) && !isAnyRunning(applied, before)) {
                 return of(edited);
             }

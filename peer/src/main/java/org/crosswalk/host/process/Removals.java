@@ -60,6 +60,7 @@ public final class Removals {
         List<String> removals = new ArrayList<>();
         uncovered(change, change.mappings().changed())
                 .forEach(name -> removals.add("mapping " + name + " may give fewer rows or columns"));
+        change.droppedColumns().forEach(name -> removals.add("column " + name + " is dropped"));
         for (String name : change.trust()) {
             Peer before = change.before().peer(name);
             Peer after = change.after().peer(name);

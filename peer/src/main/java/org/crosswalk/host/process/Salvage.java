@@ -98,7 +98,7 @@ public final class Salvage {
 
     private static List<List<Value>> lines(HeldEdits held, Network network, String name, Path work) throws IOException {
         Credentials credentials = Credentials.of(work, name);
-        Plan plan = new Plan(network, name, credentials.networkKey(), credentials.peerKey());
+        Plan plan = new Plan(network.stored(), name, credentials.networkKey(), credentials.peerKey());
         try (DataFolder copy = DataFolder.open(work.resolve("data"), name);
                 RocksStore store = copy.openStore()) {
             return held.lines(new EnteredValues(plan, store));

@@ -36,6 +36,11 @@ public record Network(
         return all.reversed();
     }
 
+    /** With {@linkplain Table#stored stored} tables in all editions. So nothing that {@code ALTER TABLE} does moves or renames what a log has. */
+    public Network stored() {
+        return StoredNetwork.of(this);
+    }
+
     /** Whether only addresses differ, so that the other needs no edition of its own. */
     public boolean meansTheSameAs(Network other) {
         return mappings.equals(other.mappings) && meanings().equals(other.meanings());

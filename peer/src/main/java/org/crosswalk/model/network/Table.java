@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param uniques UNIQUE rules and unique indexes, other than the primary key
  * @param indexes the other indexes that the schema declares, which serve queries only
  * @param generators the columns that get an id or the time from the peer when an insert leaves them out
+ * @param title what messages call it. Only a stored table's can differ from its name
+ * @param storedAs after {@code ALTER TABLE}, the table as logs and neighbours know it: under its first name, and with dropped columns in their places
  */
 public record Table(
         String name,
@@ -29,7 +31,30 @@ public record Table(
         List<ForeignKey> foreignKeys,
         List<Check> checks,
         List<List<Integer>> indexes,
-        Map<Integer, Generator> generators) {
+        Map<Integer, Generator> generators,
+        String title,
+        @Nullable Table storedAs) {
+
+    /** One that has been neither renamed nor altered. */
+    public Table(
+            String name,
+            List<Column> columns,
+            List<Integer> key,
+            List<List<Integer>> uniques,
+            List<ForeignKey> foreignKeys,
+            List<Check> checks,
+            List<List<Integer>> indexes,
+            Map<Integer, Generator> generators) {
+        this(name, columns, key, uniques, foreignKeys, checks, indexes, generators, name, null);
+    }
+
+    public Table stored() {
+        return storedAs == null ? this : storedAs;
+    }
+
+    public int storedPosition(int column) {
+        return storedAs == null ? column : storedAs.position(columns.get(column).name());
+    }
 
     public enum Generator {
         /** An integer, where the insert gives none. */
@@ -52,7 +77,20 @@ public record Table(
     }
 
     /** A column without a DEFAULT has NULL as its default. */
-    public record Column(String name, Type type, boolean notNull, Value defaultValue) {}
+    public record Column(String name, Type type, boolean notNull, Value defaultValue, String firstName) {
+        public Column(String name, Type type, boolean notNull, Value defaultValue) {
+            this(name, type, notNull, defaultValue, name);
+        }
+
+        /** What stays in its place in the stored table. */
+        public Column dropped() {
+            return new Column("", type, false, Value.NULL, firstName);
+        }
+
+        public boolean isDropped() {
+            return name.isEmpty();
+        }
+    }
 
     /** {@code parentColumns} equals the parent's key or one of its uniques, in that one's order. */
     public record ForeignKey(
@@ -132,13 +170,16 @@ public record Table(
     public String describe(List<Integer> positions, List<Value> values) {
         return IntStream.range(0, positions.size())
                 .mapToObj(i -> columns.get(positions.get(i)).name() + " = " + Values.text(values.get(i)))
-                .collect(Collectors.joining(", ", name + "(", ")"));
+                .collect(Collectors.joining(", ", title + "(", ")"));
     }
 
     /** With only its first columns, but all its other constraints. */
     public Table narrowed(int width) {
-        return new Table(
-                name, columns.stream().limit(width).toList(), key, uniques, foreignKeys, checks, indexes, generators);
+        return withColumns(columns.stream().limit(width).toList());
+    }
+
+    public Table withColumns(List<Column> others) {
+        return new Table(name, List.copyOf(others), key, uniques, foreignKeys, checks, indexes, generators);
     }
 
     /** The position of the column with this name in any letter case, or -1. */

@@ -63,6 +63,20 @@ public record Type(Kind kind, int size, int scale) {
         }
     }
 
+    /** Whether all values of the other fit this type unchanged. Any DECIMAL or REAL counts as wider than INTEGER, and holds what it cannot fit. */
+    public boolean isAtLeast(Type other) {
+        if (kind != other.kind) {
+            return other.kind == Kind.INTEGER && kind.isNumeric();
+        }
+        return size == 0 || (other.size > 0 && scale >= other.scale && size - scale >= other.size - other.scale);
+    }
+
+    /** Whether a value that fits both is stored alike in them. */
+    public boolean storesLike(Type other) {
+        return kind == other.kind
+                && (kind != Kind.DECIMAL || (scale == other.scale && (size == 0) == (other.size == 0)));
+    }
+
     private Value fitDecimal(Value value) {
         BigDecimal number = NumberArithmetic.decimal(value);
         if (size == 0) {

@@ -65,7 +65,7 @@ final class ApplyCommand implements Callable<Integer> {
             return 0;
         }
         DefinitionChange change = new DefinitionChange(applied.sources().read(), next);
-        if (change.before().equals(next)) {
+        if (change.before().equals(change.after())) {
             out.println("The folder has the definition that is in force.");
         } else {
             new ChangePreview(network.folder, change, keepsRows, all, out).print();

@@ -56,7 +56,12 @@ record ChangePreview(Path folder, DefinitionChange change, boolean keepsRows, bo
     private void print(String what, Collection<String> names) {
         if (!names.isEmpty()) {
             String heading = Character.toUpperCase(what.charAt(0)) + what.substring(1);
-            Columns.line(heading + ": " + Columns.some(names, showsAll ? Integer.MAX_VALUE : MAX_SHOWN), out);
+            Columns.line(
+                    heading + ": "
+                            + Columns.some(
+                                    names.stream().map(change::title).toList(),
+                                    showsAll ? Integer.MAX_VALUE : MAX_SHOWN),
+                    out);
         }
     }
 }

@@ -15,6 +15,7 @@ import org.crosswalk.host.client.StatusSurvey;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.process.Removals;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +50,9 @@ record LossCount(List<String> rows, List<String> values, List<String> unasked) {
         if (peer != null) {
             try {
                 PeerClient client = PeerClient.reach(folder, peer);
-                for (String table : peer.tables().keySet()) {
-                    if (tables.contains(peer.name() + "." + table)) {
-                        count.add(client, peer.name(), table, mappings);
+                for (Table table : peer.tables().values()) {
+                    if (tables.contains(peer.name() + "." + table.name())) {
+                        count.add(client, peer.name(), table.title(), mappings);
                     }
                 }
             } catch (IOException _) {

@@ -6,7 +6,7 @@ options { caseInsensitive = true; }
 
 // Schemas
 
-schemaStatement : (createTable | createIndex | alterTable) EOF ;
+schemaStatement : (createTable | createIndex | alterTable | changeTable) EOF ;
 
 createTable : CREATE TABLE (IF NOT EXISTS)? name '(' tableElement (',' tableElement)* ')' tableOptions? ;
 tableOptions : (WITHOUT ROWID | STRICT) (',' tableOptions)? ;
@@ -33,6 +33,13 @@ columnList : '(' name (ASC | DESC)? (',' name (ASC | DESC)?)* ')' ;
 
 createIndex : CREATE UNIQUE? INDEX (IF NOT EXISTS)? index=name? ON table=name columnList (WHERE expression)? ;
 alterTable : ALTER TABLE name ADD (tableConstraint | COLUMN? columnDefinition) ;
+changeTable
+    : ALTER TABLE table=name
+      ( RENAME (COLUMN? column=name)? TO newName=name
+      | DROP COLUMN? column=name
+      | ALTER COLUMN? column=name (SET DATA)? TYPE typeName
+      )
+    ;
 
 typeName
     : WORD (PRECISION | VARYING)? ('(' size=NUMBER (',' scale=NUMBER)? ')')? ((WITH | WITHOUT) TIME_ZONE)?
@@ -83,7 +90,7 @@ name
     : WORD | QUOTED | ACTION | ADD | ALTER | AND | AS | ASC | AUTOINCREMENT | BETWEEN | CASCADE | COLUMN | DEFAULT
     | DEFERRABLE | DEFERRED | DELETE | DESC | ELSE | END | EXISTS | IF | IMMEDIATE | IN | INDEX | INITIALLY | IS | KEY
     | LIKE | MAPPING | NO | ON | OR | PRECISION | REFERENCES | RESTRICT | ROWID | SET | STRICT | TABLE | THEN | UPDATE
-    | VARYING | WHERE | WITH | WITHOUT | ALWAYS | BY | GENERATED | IDENTITY
+    | VARYING | WHERE | WITH | WITHOUT | ALWAYS | BY | GENERATED | IDENTITY | DATA | DROP | RENAME | TO | TYPE
     ;
 
 label : name | CASE | CAST | CHECK | CONSTRAINT | CREATE | FALSE | FOREIGN | NOT | NULL | PRIMARY | TRUE | UNIQUE | WHEN ;
@@ -104,11 +111,13 @@ CHECK : 'CHECK' ;
 COLUMN : 'COLUMN' ;
 CONSTRAINT : 'CONSTRAINT' ;
 CREATE : 'CREATE' ;
+DATA : 'DATA' ;
 DEFAULT : 'DEFAULT' ;
 DEFERRABLE : 'DEFERRABLE' ;
 DEFERRED : 'DEFERRED' ;
 DELETE : 'DELETE' ;
 DESC : 'DESC' ;
+DROP : 'DROP' ;
 ELSE : 'ELSE' ;
 END : 'END' ;
 EXISTS : 'EXISTS' ;
@@ -133,13 +142,16 @@ OR : 'OR' ;
 PRECISION : 'PRECISION' ;
 PRIMARY : 'PRIMARY' ;
 REFERENCES : 'REFERENCES' ;
+RENAME : 'RENAME' ;
 RESTRICT : 'RESTRICT' ;
 ROWID : 'ROWID' ;
 SET : 'SET' ;
 STRICT : 'STRICT' ;
 TABLE : 'TABLE' ;
 THEN : 'THEN' ;
+TO : 'TO' ;
 TRUE : 'TRUE' ;
+TYPE : 'TYPE' ;
 UNIQUE : 'UNIQUE' ;
 UPDATE : 'UPDATE' ;
 VARYING : 'VARYING' ;

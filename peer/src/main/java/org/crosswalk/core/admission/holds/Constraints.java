@@ -153,10 +153,10 @@ public final class Constraints {
                 }
                 column.type().fit(row[c]);
             } catch (ValueException e) {
-                return new Flaw("type", table.name() + "." + column.name() + ": " + e.getMessage(), new int[] {c});
+                return new Flaw("type", table.title() + "." + column.name() + ": " + e.getMessage(), new int[] {c});
             }
             if (column.notNull() && row[c] instanceof Value.Null) {
-                return new Flaw("not_null", table.name() + "." + column.name() + " must not be NULL", new int[] {c});
+                return new Flaw("not_null", table.title() + "." + column.name() + " must not be NULL", new int[] {c});
             }
         }
         for (int i = 0; i < table.checks().size(); i++) {

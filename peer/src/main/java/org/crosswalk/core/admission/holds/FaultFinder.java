@@ -152,7 +152,7 @@ final class FaultFinder {
             Row other = rival.isReal() ? rows.get(rel, List.of(rival)) : rows.get(plan.bindings, Binding.keyOf(rival));
             faults.add(new Fault(
                     "unique",
-                    "another row of " + rel.table.name() + " has the id that was filled in",
+                    "another row of " + rel.table.title() + " has the id that was filled in",
                     item.row,
                     culprit(() -> blame.weaker(
                             rel,
@@ -188,7 +188,7 @@ final class FaultFinder {
     }
 
     private Fault missingParent(Row child, Reference reference, Value[] values) {
-        String message = "a row of " + child.rel.table.name() + " refers to "
+        String message = "a row of " + child.rel.table.title() + " refers to "
                 + reference.parent().describe(values) + ", which would not exist";
         if (purpose != Purpose.HOLD) {
             return new Fault("foreign_key", message, child, Tau.NONE, List.of());

@@ -1,0 +1,73 @@
+package org.crosswalk.model.network;
+
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/** Restates a network for its stored tables. */
+final class StoredNetwork {
+    private StoredNetwork() {}
+
+    static Network of(Network network) {
+        List<Network> editions = network.editions();
+        if (editions.stream()
+                .flatMap(edition -> edition.peers().values().stream())
+                .flatMap(peer -> peer.tables().values().stream())
+                .allMatch(table -> table.storedAs() == null)) {
+            return network;
+        }
+        Network line = alone(editions.getFirst());
+        for (Network next : editions) {
+            if (next.edition() instanceof Edition edition) {
+                line = alone(next).after(line, edition.stamp(), edition.keepsRows());
+            }
+        }
+        return line;
+    }
+
+    private static Network alone(Network edition) {
+        return new Network(
+                new TreeMap<>(Maps.transformValues(edition.peers(), StoredNetwork::peer)),
+                edition.mappings().stream().map(StoredNetwork::mapping).toList());
+    }
+
+    private static Peer peer(Peer peer) {
+        SequencedMap<String, Table> tables = new LinkedHashMap<>();
+        Map<String, Trust.Rules> rules = new HashMap<>();
+        for (Table table : peer.tables().values()) {
+            tables.put(table.stored().name(), table.stored());
+            if (peer.trust().tables().get(table.name()) instanceof Trust.Rules own) {
+                rules.put(table.stored().name(), own);
+            }
+        }
+        return new Peer(
+                peer.name(),
+                peer.api(),
+                peer.link(),
+                tables,
+                new Trust(peer.trust().general(), rules, peer.trust().strictOrder()));
+    }
+
+    private static Mapping mapping(Mapping of) {
+        return new Mapping(
+                of.name(),
+                of.source(),
+                of.target(),
+                of.variables(),
+                of.body().stream().map(StoredNetwork::atom).toList(),
+                of.conditions(),
+                of.head().stream().map(StoredNetwork::atom).toList());
+    }
+
+    private static Mapping.Atom atom(Mapping.Atom atom) {
+        return new Mapping.Atom(
+                atom.table().stored(),
+                atom.terms().stream()
+                        .map(term -> new Mapping.Term(atom.table().storedPosition(term.column()), term.value()))
+                        .toList());
+    }
+}
