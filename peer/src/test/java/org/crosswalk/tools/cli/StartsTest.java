@@ -151,7 +151,7 @@ class StartsTest {
         Path mapping = site.net().resolve("mappings/north_students_south.map");
         String inForce = Files.readString(mapping);
         network.mapping("north_students_south", DRAFT);
-        Files.delete(site.net().resolve(".applied"));
+        loseTheRecordAndItsCopy();
         site.kill("south");
         assertThat(run(1, "up", site.net(), "--data", site.data())).contains("north runs another definition");
         assertThat(run(1, "laptop", site.net(), "north", "ada")).contains("north runs another definition");
@@ -168,7 +168,7 @@ class StartsTest {
     void norRetiresOneOfThem() throws Exception {
         PrivateFiles.deleteAll(site.net().resolve("peers/north"));
         PrivateFiles.deleteAll(site.net().resolve("mappings"));
-        Files.delete(site.net().resolve(".applied"));
+        loseTheRecordAndItsCopy();
         site.kill("south");
 
         assertThat(run(1, "up", site.net(), "--data", site.data())).contains("north runs another definition");
@@ -248,5 +248,10 @@ class StartsTest {
         site.settle();
 
         assertThat(site.students("south")).isEqualTo(4);
+    }
+
+    private void loseTheRecordAndItsCopy() throws IOException {
+        Files.delete(site.net().resolve(".applied"));
+        Files.delete(site.net().resolve("peers/.applied"));
     }
 }
