@@ -74,6 +74,11 @@ public record Cell(
         return verb == Verb.CORRECTION;
     }
 
+    /** It stands in for a value that an insert has left out, and so replaces none. */
+    boolean isFiller() {
+        return isInsert() && kind.compareTo(Kind.DEFAULT) <= 0;
+    }
+
     /** Whether it is a correction that a return has brought here. */
     public boolean hasComeHome() {
         return isCorrection() && route.isReturned;

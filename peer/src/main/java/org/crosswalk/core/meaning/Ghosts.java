@@ -123,7 +123,8 @@ final class Ghosts {
             List<Cell> standing = new ArrayList<>(cells.get(c));
             if (standing.removeIf(cell -> cell.isCorrection()
                     && present.stream()
-                            .noneMatch(other -> other.age().isAtLeast(cell.age()) && !other.route().isCopy))) {
+                            .noneMatch(other ->
+                                    other.age().isAtLeast(cell.age()) && !other.isFiller() && !other.route().isCopy))) {
                 Tau undone = frozen.winner(c).age();
                 present.stream()
                         .filter(cell -> cell.isCorrection() && cell.age().isBefore(undone) && !standing.contains(cell))

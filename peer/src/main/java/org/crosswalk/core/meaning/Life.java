@@ -21,8 +21,8 @@ public final class Life {
     Stamps births = Stamps.NONE;
     Tau since = Tau.NONE;
     Tau left = NOW;
-    /** The last few earlier times at which it came, if it has moved or was entered here. */
-    Stamps arrivals = Stamps.NONE;
+    /** If it has come back: the first and the last few earlier times at which it came, and at which it left. */
+    Stamps arrivals = Stamps.NONE, departures = Stamps.NONE;
 
     /** Its supports, the best first. A ghost keeps the last that it had. */
     List<Statement> statements = List.of();
@@ -58,6 +58,11 @@ public final class Life {
         return false;
     }
 
+    /** When it last left, up to this time; or 0. */
+    Tau leftBy(Tau time) {
+        return left.isAtMost(time) ? left : departures.only(time::isAtLeast).last();
+    }
+
     /** An own row that has come back may have done so from another key, by an undo. */
     boolean isMoved(Statement support) {
         return support.claim().is(Claim.MOVED) || (support.isOwn() && arrivals.size() > 0);
@@ -88,6 +93,7 @@ public final class Life {
                 || !since.equals(other.since)
                 || !left.equals(other.left)
                 || !arrivals.equals(other.arrivals)
+                || !departures.equals(other.departures)
                 || isDeleted != other.isDeleted
                 || isDead != other.isDead
                 || isHidden != other.isHidden
@@ -158,7 +164,7 @@ public final class Life {
 
     void write(Encoder out, Tau txn) {
         out.taus(births.stream().toArray(Tau[]::new)).tau(left).flag(isDead);
-        out.taus(arrivals.stream().toArray(Tau[]::new));
+        out.taus(arrivals.stream().toArray(Tau[]::new)).taus(departures.stream().toArray(Tau[]::new));
         new Claim(birth, Cell.bare(Value.NULL, Tau.NONE, route), homes, since, 0, 0, Tau.NONE, new Cell[0])
                 .write(out, txn);
         out.list(statements, statement -> statement.write(out, txn));
@@ -170,6 +176,7 @@ public final class Life {
         life.left = in.tau();
         life.isDead = in.flag();
         life.arrivals = new Stamps(in.taus());
+        life.departures = new Stamps(in.taus());
         Claim start = Claim.read(in, txn);
         life.birth = start.birth();
         life.homes = start.homes();

@@ -151,11 +151,8 @@ final class Lives {
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.since = former != null ? former.since : state.txn;
         if (first != null) {
-            Stamps all = first.isLive()
-                            || (!first.isMoved() && first.statements.stream().noneMatch(Statement::isOwn))
-                    ? first.arrivals
-                    : first.arrivals.with(Stamps.of(first.since));
-            life.arrivals = all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
+            life.arrivals = former != null ? first.arrivals : plus(first.arrivals, first.since);
+            life.departures = former != null ? first.departures : plus(first.departures, first.left);
         }
         if (former != null) {
             life.homes = former.homes;
@@ -165,6 +162,11 @@ final class Lives {
             life.route = life.statements.getFirst().claim().route();
         }
         return life;
+    }
+
+    private static Stamps plus(Stamps times, Tau more) {
+        Stamps all = times.with(Stamps.of(more));
+        return all.size() <= MOST_ARRIVALS ? all : all.only(time -> !time.equals(all.get(1)));
     }
 
     /** That counts if the key is in use again. */
@@ -195,6 +197,7 @@ final class Lives {
         ghost.route = old.route;
         ghost.since = old.since;
         ghost.arrivals = old.arrivals;
+        ghost.departures = old.departures;
         ghost.left = Tau.min(old.left, state.txn);
         ghost.statements = new ArrayList<>();
         for (Statement input : inputs) {
@@ -207,8 +210,10 @@ final class Lives {
             }
         }
         if (!ghost.isHidden && !isRekeyed) {
+            // An own row whose move was undone stays a ghost, for the edits that it had under this key.
+            boolean isUndone = ghost.statements.isEmpty();
             rel.authors.tainted(old.statements).stream()
-                    .filter(last -> !last.isOwn())
+                    .filter(last -> !last.isOwn() || (isUndone && last.claim().is(Claim.MOVED)))
                     .forEach(ghost.statements::add);
         }
         ghost.isDead = (ghost.isDead || old.isDead || hasNoOtherWayOut(old) || state.buried.has(old.birth))

@@ -20,7 +20,9 @@ final class Succession {
     void addEarlierParts(List<Image.Piece> parts, List<Image.Piece> ghosts) {
         for (int p = 0, present = parts.size(); p < parts.size(); p++) {
             Life life = parts.get(p).life();
-            for (Image.Piece ghost : p < present || rel.naming != null ? ghosts : List.<Image.Piece>of()) {
+            for (Image.Piece ghost : p < present || (rel.naming != null && Tables.contains(ghosts, parts.get(p)))
+                    ? ghosts
+                    : List.<Image.Piece>of()) {
                 Life old = ghost.life();
                 boolean isSame = (old.left.isAfter(life.since) && old.since.isBefore(life.left))
                         || old.births.has(life.birth)
@@ -36,6 +38,7 @@ final class Succession {
                 Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
                 if (predecessor(parts.get(p), rel.hasOneRowForABirth ? lastLeft(parts.get(p), came) : came)
                                 instanceof Image.Piece earlier
+                        && !(earlier.life().isLive() && parts.getFirst().life().isLive())
                         && !Tables.contains(parts, earlier)) {
                     parts.add(earlier);
                 }
@@ -50,12 +53,12 @@ final class Succession {
             for (Life old : key.equals(moved.key())
                     ? List.<Life>of()
                     : world.state(rel, key).lives(rel)) {
-                boolean isEarlierSelf =
-                        old.left.isBefore(came) && !old.isDeleted && old.route.equals(moved.life().route);
+                Tau left = old.leftBy(came);
+                boolean isEarlierSelf = !old.isDeleted && old.route.equals(moved.life().route);
                 last = old.birth.equals(moved.life().birth)
                                 && rel.isListedByBirth(old)
-                                && (isEarlierSelf || old.left.equals(came))
-                        ? Tau.max(last, old.left)
+                                && (isEarlierSelf || left.equals(came))
+                        ? Tau.max(last, left)
                         : last;
             }
         }
@@ -71,7 +74,8 @@ final class Succession {
                     ? List.<Life>of()
                     : world.state(rel, key).lives(rel)) {
                 long alike = alike(key, moved.key());
-                if (old.left.equals(came)
+                if (came.isSome()
+                        && old.leftBy(came).equals(came)
                         && old.birth.equals(moved.life().birth)
                         && rel.isListedByBirth(old)
                         && alike >= most) {

@@ -17,7 +17,7 @@ final class TableSetup {
     }
 
     void describe(Rel rel) {
-        rel.hasOneRowForABirth = plan.atlas.naming(rel.id) == null && hasOneHeadAtEachPeer(rel);
+        rel.hasOneRowForABirth = hasOneHeadAtEachPeer(rel);
         rel.isParent = plan.tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);

@@ -117,7 +117,9 @@ final class Translation {
                     && then.winner(spot.column()) instanceof Cell was
                     && was.isCorrection()
                     && derivation.read(spot).stream()
-                            .noneMatch(cell -> cell.age().isAtLeast(was.age()))) {
+                            .noneMatch(cell -> cell.age().equals(was.age())
+                                    ? was.route().isCopy || !cell.route().isCopy
+                                    : cell.age().isAfter(was.age()) && !cell.isFiller())) {
                 tombstones.add(Cell.bare(Value.NULL, was.age(), Route.EMPTY));
             }
         }
