@@ -43,7 +43,7 @@ A dropped mapping never was, so neither was the copy that somebody had corrected
 | **The home logs a correction as a dropping wave takes it back** | Chosen. It logs only what would be lost, needs no scan, and works at a home that lacks the edition |
 
 A kept correction gives way when its author says it again, so an undo works once the mapping is back. What is kept depends on what had arrived, so the sequential judge takes it from the logs as input.
-Open: if the host loses its disk before it has followed the edition, its repair takes the correction back, and nothing keeps it.
+A host that has lost its disk follows the edition in its repair, so in a network that has dropped anything a repair counts as such a wave.
 
 ## A value that does not fit
 
@@ -57,3 +57,15 @@ The start is now split by writer, and the row shows without the held cells.
 - Inventions were named by the number of their variable, so a further column renamed them, as in the second core. They are now named by head and column.
 - The fingerprint had only names. A folder that had lost `.applied` and was edited ran the new text on new rows alone.
 - A new flag took one of the 23 bits in which a message names its stuck link. No test saw the overflow; it was found by reading.
+- A peer that had not needed a laptop's edition called its transactions `peer_5:...`. Pages now bring their origin's name.
+
+## Random runs
+
+| `serial --edits 100 --changes 6` | pass | the others |
+|---|---|---|
+| seeds 5000 to 5099, before this work | 98 | that name; a runaway in 5006, which stays |
+| 6000 to 6149 | 144 | that name; a runaway in 6097; in four a placeholder parent displaced the copy that it was modelled on, which is mended |
+| 7000 to 7299 | 299 | 7193 has ghosts that the sequential run lacks, which is not diagnosed |
+| 8000 to 8059 | 59 | 8005 comes to rest with an entry in an outbox, which is not diagnosed |
+
+Seeds 2207, 3015 and 4033 passed before this work began, so their causes were never found.
