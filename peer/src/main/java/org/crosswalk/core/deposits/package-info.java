@@ -1,5 +1,6 @@
 /**
- * A peer's own log, which is the only data that cannot be computed again, and its encrypted copies at other peers.
+ * A peer's own log, which is the only data that cannot be computed again, and its encrypted copies at other peers. Neighbours also
+ * keep its {@link org.crosswalk.core.deposits.ShownWaves}.
  *
  * <p>Invariants:
  *

@@ -150,7 +150,10 @@ public final class Keeper {
 
         measureRoom();
         if (problem instanceof StartedOverException) {
-            LOG.warning(problem.getMessage());
+            // The end of a recovery begins a new series of steps too.
+            if (instance.lastStatus().state().equals("recovering")) {
+                LOG.warning(problem.getMessage());
+            }
             instance.stop(new UnavailableException("recovering", name + " is recovering its data"));
             failures.clear();
             reopen();
