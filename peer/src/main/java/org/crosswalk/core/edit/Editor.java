@@ -10,6 +10,7 @@ import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
@@ -161,9 +162,10 @@ public final class Editor implements VisibleRows {
     /** An edit of a row whose end is held shows, although mappings no longer see that row. */
     private boolean wasThere(Change change) {
         return change.kind == State.START
-                || rows.get(change.rel, change.row)
-                                .stateAt(change.tau.txn().previous())
-                                .live(change.rel)
-                        != null;
+                || (rows.get(change.rel, change.row)
+                                        .stateAt(change.tau.txn().previous())
+                                        .live(change.rel)
+                                instanceof Life life
+                        && life.births().has(change.body.birth()));
     }
 }
