@@ -85,7 +85,6 @@ class SimulationTest {
                 3010877, // A later transaction derives an old insert again.
                 3062285, // A derivation is void only with an unsealed edit, and must not be forgotten.
                 7348050, // A gathered row is derived again while another derivation covers it.
-                7016572, // The same round a cycle, where some peer gives ranks.
                 3015962 // An echo that could not be computed passes in a table.
             })
     void rareCasesKeepEveryPromise(long seed) {

@@ -173,7 +173,7 @@ public final class Tables {
     /** A reference to a row without a real id loses to a real value, unless an update has chosen such a row. */
     private Image withRealValueFirst(Image row, int column) {
         for (Cell cell : row.cells().get(column)) {
-            boolean isReal = binding.resolve(cell.value()).isReal();
+            boolean isReal = (row.rel().mayBeUnknown[column] ? binding.resolve(cell.value()) : cell.value()).isReal();
             if (cell.kind() != Cell.Kind.ENTERED || (isReal ? cell.equals(row.winner(column)) : !cell.isInsert())) {
                 break;
             } else if (isReal) {
