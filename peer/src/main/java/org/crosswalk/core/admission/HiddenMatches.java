@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
@@ -248,6 +249,11 @@ public final class HiddenMatches {
                 lastStart = event;
             } else if (event.source == source && event.kind == State.END && visibility.shows(event)) {
                 hasEnded = true;
+                if (!starts.isEmpty()
+                        && starts.stream().noneMatch(visibility::shows)
+                        && wasDeletedAsShown(row, hidden, starts.getFirst(), event)) {
+                    exceptions.add(starts.getFirst());
+                }
                 starts.clear();
             }
         }
@@ -261,6 +267,23 @@ public final class HiddenMatches {
         } else if (!isOn && isToShow) {
             reopen(row, source, lastStart, exceptions);
         }
+    }
+
+    /** Whether a match showed between a hidden start and its end when the row was deleted here. That delete goes on hiding the claim's birth. */
+    private boolean wasDeletedAsShown(Row row, Hidden hidden, Event start, Event end) {
+        return row.events.stream()
+                        .filter(event -> event.kind == State.ERASE
+                                && event.tau.isAfter(start.tau)
+                                && event.tau.isBefore(end.tau))
+                        .anyMatch(delete -> new Tally(batch, hidden.tally)
+                                .ever()
+                                .anyMatch(entry -> entry.tau().isAfter(start.tau)
+                                        && entry.tau().isBefore(delete.tau)
+                                        && !visibility.isHeld(
+                                                visibility.writer(entry.tau().txn(), hidden.feed))
+                                        && entry.sum()
+                                                > pendingMatches(entry.tau().txn(), entry, hidden.tally)))
+                && !repeatsWhatIsHeld(start, hidden.tally);
     }
 
     /** Shows a claim's last start, and hides the ends after it. */
@@ -281,15 +304,19 @@ public final class HiddenMatches {
     /** Another match that repeats what a held transaction has entered and brought here does not show it. */
     private boolean repeatsWhatIsHeld(Event start, long tally) {
         return visibility.hasHolds()
-                && start.body.needs(Tau.NONE).any(txn -> visibility.isHeld(txn) && matchesBroughtBy(txn, tally) > 0);
+                && start.body.needs(Tau.NONE).any(txn -> visibility.isHeld(txn) && hasBroughtMatch(txn, tally));
     }
 
-    private long matchesBroughtBy(Tau txn, long tally) {
+    /** Also one that it has ended again in a later round. */
+    private boolean hasBroughtMatch(Tau txn, long tally) {
         return Part.allOf(batch, txn).stream()
                 .filter(part -> !visibility.isPending(part.serial()))
                 .flatMap(part -> part.counts().stream())
                 .filter(count -> count.tally() == tally)
-                .mapToLong(Part.Count::more)
-                .sum();
+                .collect(Collectors.groupingBy(
+                        count -> List.of(count.tau(), count.member()), Collectors.summingInt(Part.Count::more)))
+                .values()
+                .stream()
+                .anyMatch(more -> more > 0);
     }
 }

@@ -2,7 +2,9 @@ package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Life;
@@ -22,14 +24,20 @@ final class HeldWith {
      */
     static Tau first(Row row, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
+        Map<Tau, State> shownBefore = new HashMap<>();
         visibility.forEachShown(row, (shown, event) -> {
+            shownBefore.putIfAbsent(event.tau.txn(), shown);
             // A transaction that is partly archived was looked at when it was all in hand.
             if (found.isEmpty()
                     && !event.counted
                     && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
                             ? followsOwnInsert(row, shown, event, visibility)
-                            : follows(row, shown, event, visibility))) {
+                            : follows(
+                                    row,
+                                    isSupport(event) ? shownBefore.getOrDefault(event.tau.txn(), shown) : shown,
+                                    event,
+                                    visibility))) {
                 found.add(event.txn);
             }
         });
