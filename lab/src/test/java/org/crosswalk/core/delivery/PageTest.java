@@ -54,7 +54,7 @@ class PageTest {
             Page writer = copies.getFirst().page;
             List<Tau> stuck = new ArrayList<>();
             for (int step = 1; step <= 100; step++) {
-                write(writer, stuck, Tau.stamp(2L * step, ORIGIN), random);
+                write(writer, stuck, Tau.stamp(Tau.FIRST_NEW_CLOCK + 2L * step, ORIGIN), random);
                 Copy taker = copies.get(random.nextInt(1, copies.size()));
                 taker.takeFrom(copies.get(random.nextInt(copies.size())), random.nextInt(40));
                 assertThat(stuck)

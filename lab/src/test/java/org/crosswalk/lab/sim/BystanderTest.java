@@ -12,8 +12,8 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
 /**
- * Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with the well one. It need not keep the second
- * copy of home's log, since home has an archive.
+ * Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with home's archive. So it is no neighbour
+ * of those three, and keeps nothing for them against the loss of a disk.
  */
 class BystanderTest implements Observer {
     /** A stranger is told of fewer stuck grades than these. */
@@ -73,7 +73,7 @@ class BystanderTest implements Observer {
         cluster.runUntilQuiet();
         long atFirst = toldStranger;
         enter(1_000);
-        cluster.hangUp("stranger", "well");
+        cluster.hangUp("stranger", "archive");
         enter(1_000);
         cluster.host("troubled").setOffline(false);
         cluster.runUntilQuiet();
@@ -125,7 +125,7 @@ class BystanderTest implements Observer {
             mapping b: home.grade(id: i) -> well.grade(id: i).
             mapping c: troubled.grade(id: i) -> well.grade(id: i).
             mapping e: home.course(id: i) -> archive.course(id: i).
-            mapping d: stranger.course(id: i) -> well.course(id: i).
+            mapping d: stranger.course(id: i) -> archive.course(id: i).
             """);
         return NetworkReader.read(files);
     }

@@ -223,7 +223,8 @@ final class Followers {
         if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
             return Long.MAX_VALUE;
         }
-        if (!isDue && !tellsNotices) {
+        if (follower.isGuest && !isAllSealed(page, follower)) { return Long.MAX_VALUE; }
+if (!isDue && !tellsNotices) {
             return nextNoticesMs;
         }
         if (!isDue) {
@@ -234,7 +235,12 @@ final class Followers {
         return wasOwed ? nowMs : Long.MAX_VALUE;
     }
 
-    private static Encoder begin(Page page, Follower follower) {
+    /** A guest may hear nothing more, and would then ask for the seals of the notices that it has. */
+private static boolean isAllSealed(Page page, Follower guest) {
+ return page.after(guest.version, FEW_BYTES).entries().stream().allMatch(entry -> page.isSealed(entry.wave()));
+}
+
+private static Encoder begin(Page page, Follower follower) {
         String name = follower.hasName ? "" : page.name();
         follower.hasName = !page.name().isEmpty();
         return follower.link.say(Section.PAGE).number(page.origin).text(name).flag(follower.isGuest);

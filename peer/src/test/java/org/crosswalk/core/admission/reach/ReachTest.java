@@ -84,14 +84,17 @@ class ReachTest {
     }
 
     @Test
-    void anotherConstantStopsARowUntilItsTableIsOverruled() {
+    void anotherConstantLeavesOnlyRivalsUntilItsTableIsOverruled() {
         String mappings = """
             mapping stuck: north.exam(id: i) -> west.exam(id: i, campus: 'west').
             mapping on: west.exam(id: i, campus: 'far') -> far.exam(id: i).
             """;
 
-        assertThat(names(reach(mappings, false).atMost(stuck, Effect.APPEARS))).isEmpty();
-        assertThat(names(reach(mappings, true).atMost(stuck, Effect.APPEARS))).containsExactly("exam");
+        assertThat(reach(mappings, false).atMost(stuck, Effect.APPEARS))
+                .isNotEmpty()
+                .allMatch(place -> place.rivalHead() != 0);
+        assertThat(names(reach(mappings, true).atMost(stuck, Effect.APPEARS).filter(place -> place.rivalHead() == 0)))
+                .containsExactly("exam");
     }
 
     @Test
