@@ -223,8 +223,10 @@ final class Followers {
         if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
             return Long.MAX_VALUE;
         }
-        if (follower.isGuest && !isAllSealed(page, follower)) { return Long.MAX_VALUE; }
-if (!isDue && !tellsNotices) {
+        if (follower.isGuest && !isAllSealed(page, follower)) {
+            return Long.MAX_VALUE;
+        }
+        if (!isDue && !tellsNotices) {
             return nextNoticesMs;
         }
         if (!isDue) {
@@ -236,11 +238,11 @@ if (!isDue && !tellsNotices) {
     }
 
     /** A guest may hear nothing more, and would then ask for the seals of the notices that it has. */
-private static boolean isAllSealed(Page page, Follower guest) {
- return page.after(guest.version, FEW_BYTES).entries().stream().allMatch(entry -> page.isSealed(entry.wave()));
-}
+    private static boolean isAllSealed(Page page, Follower guest) {
+        return page.after(guest.version, FEW_BYTES).entries().stream().allMatch(entry -> page.isSealed(entry.wave()));
+    }
 
-private static Encoder begin(Page page, Follower follower) {
+    private static Encoder begin(Page page, Follower follower) {
         String name = follower.hasName ? "" : page.name();
         follower.hasName = !page.name().isEmpty();
         return follower.link.say(Section.PAGE).number(page.origin).text(name).flag(follower.isGuest);
