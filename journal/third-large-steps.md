@@ -61,6 +61,8 @@ In `BacklogTest` a relay needs 2 ms for each read, and a live edit crosses it be
 | Scale the window that a message left with by 1 s over its answer's time. Always let twice as much go as is added | 2.4 s |
 | **The same with 0.75 s** | under 2 s |
 
+One run of `week --peers 12 --rows 100000 --rate 200 --seconds 20 --laptop-edits 20000`, on four crowded cores, absorbed the backlog in 36 s. The slowest live edit through its campus took 2.8 s, and no row differed.
+
 Deposits also begin each connection with a small window. Their first frame could have a megabyte, which a poor line that drops would never carry.
 
 ## What is left
