@@ -38,7 +38,7 @@ So the aim needs the assumption that [showed half of a transaction](third-new-su
 ## Waits that were taken away
 
 A black-box checker first missed the 10 s in three of six runs. One had starved cores. In another, lines went one way round a ring and their sheets the other, and it counted
-transactions that edit the same rows as a waiting one. The third, and its network in virtual time, showed the first three of these. On the ring with a chord, five further runs then passed. In the next two, beside other tests, one transaction each was late.
+transactions that edit the same rows as a waiting one. The third, and its network in virtual time, showed the first three of these. On the ring with a chord, seven of ten further runs then passed. In two, beside other tests, one transaction each was late. In one, two corrections were refused as `would_not_show`, which I did not trace.
 
 - Every exam of a course waited behind a catalogue entry that only gave the course its id.
 - A return that begins repeats the row's entered values. They counted as written, so no live correction excused them. I saw this once, and have no test of it.
