@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The third core with more holds than it keeps in the heap. Costs are counted in the store, and not timed. */
+/** A peer with more holds than it keeps in the heap. Costs are counted in the store, and not timed. */
 class StandingHoldsTest {
     private static final int MANY = 10_000;
     private static final int WINDOW = 200;

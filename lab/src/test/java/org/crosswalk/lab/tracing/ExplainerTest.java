@@ -21,7 +21,7 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
-/** The third core's account of south's rows. North sends it exams. */
+/** The account of south's rows. North sends it exams. */
 class ExplainerTest {
     private static final int GRADE = 1;
     private static final int ROOM = 2;

@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
 
-/** The retirements that the third core cannot follow. */
+/** The retirements that the core cannot follow. */
 final class Retirements {
     private Retirements() {}
 
