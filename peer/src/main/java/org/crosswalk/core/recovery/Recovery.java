@@ -121,9 +121,13 @@ public final class Recovery {
         return phase.compareTo(Phase.SPEAKING) < 0;
     }
 
-    /** The neighbours that it has yet to hear from. */
+    /** The neighbours that it has yet to hear from. One that is there and recovers too is named only once no other is missing. */
     public List<String> waitingFor() {
-        return delivery.links.stream().filter(this::waitsFor).map(Link::name).toList();
+        List<Link> awaited = delivery.links.stream().filter(this::waitsFor).toList();
+        List<Link> missing = awaited.stream()
+                .filter(link -> !link.isGreeted() || !link.isRecovering())
+                .toList();
+        return (missing.isEmpty() ? awaited : missing).stream().map(Link::name).toList();
     }
 
     private boolean waitsFor(Link link) {
