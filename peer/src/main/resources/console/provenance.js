@@ -56,6 +56,15 @@ export function provenance(network, refresh) {
     return [...rows.values()].map(same => html('div', {class: 'premise'}, rowLink(same[0], site), valuesUsed(same.flatMap(sourcesOf))));
   }
 
+  /** The same sources, with the witnesses that they had before a mapping if its peer has told them. */
+  function earlier(mapping, sources) {
+    return [...Map.groupBy(sources, source => source.transaction)].flatMap(([transaction, own]) => {
+      const witness = (premises(mapping, transaction, own).rows ?? []).flatMap(sourcesOf)
+        .filter(source => source.used && source.witness && source.transaction === transaction).map(source => source.witness).join('.');
+      return witness ? own.map(source => ({...source, witness})) : own;
+    });
+  }
+
   /** What lies behind the point that these sources reached `hops` mappings before this peer. */
   function branches(sources, hops, hasValues) {
     const before = source => source.route.at(-1 - hops);
@@ -68,7 +77,7 @@ export function provenance(network, refresh) {
       return html('li', {class: state},
         html('div', {class: 'way'}, html('span', {}, name)),
         mapping ? card(mapping.source, rowsRead(mapping, group)) : card('?', note('The mapping has been removed.')),
-        branches(group, hops + 1, hasValues));
+        branches(mapping ? earlier(mapping, group) : group, hops + 1, hasValues));
     }));
   }
 
