@@ -59,8 +59,10 @@ export function provenance(network, refresh) {
   /** The same sources, with the witnesses that they had before a mapping if its peer has told them. */
   function earlier(mapping, sources) {
     return [...Map.groupBy(sources, source => source.transaction)].flatMap(([transaction, own]) => {
-      const witness = (premises(mapping, transaction, own).rows ?? []).flatMap(sourcesOf)
-        .filter(source => source.used && source.witness && source.transaction === transaction).map(source => source.witness).join('.');
+      const isUsed = source => source.used && source.witness && source.transaction === transaction;
+      const rows = (premises(mapping, transaction, own).rows ?? []).filter(row => sourcesOf(row).some(isUsed));
+      // A course that the same import has brought leads back to some other student's exam.
+      const witness = rows.filter(row => row.table === rows[0].table).flatMap(sourcesOf).filter(isUsed).map(source => source.witness).join('.');
       return witness ? own.map(source => ({...source, witness})) : own;
     });
   }

@@ -155,15 +155,29 @@ final class RowReceipt {
         if (entries.isEmpty() || rel.isBindings()) {
             return entries.stream().flatMap(entry -> lostFill(entry).stream()).toList();
         }
+        Stream<Loss> ofCorrections = corrections().flatMap(entry -> gone(entry).or(() -> emptied(entry)).stream());
+        if (isPlain()) {
+            return ofCorrections.toList();
+        }
         Explanation row = RowHistory.explain(traced, sources, rel, key);
         List<Loss> contests = Loss.in(row);
         return Stream.of(
                         contests.stream().filter(loss -> loss.isLossOf(name)),
                         overridden(row),
-                        corrections().flatMap(entry -> gone(entry).or(() -> emptied(entry)).stream()),
+                        ofCorrections,
                         contests.stream().filter(loss -> loss.isDisplacedBy(name)))
                 .flatMap(Function.identity())
                 .toList();
+    }
+
+    /** Most rows have never been edited here, and have one value for each cell. */
+    private boolean isPlain() {
+        return shown != null
+                && shown.parts().size() == 1
+                && item.state().marks.isEmpty()
+                && item.state().lives(rel).size() == 1
+                && shown.parts().getFirst().key().equals(item.key)
+                && shown.cells().stream().allMatch(cells -> cells.size() == 1);
     }
 
     private Stream<Entry> corrections() {

@@ -62,11 +62,7 @@ public record Trail(String transaction, List<Hop> hops) {
         Set<String> witnesses = first;
         for (List<String> route = way.route(); !route.isEmpty() && hops.size() < MOST_HOPS; ) {
             hops.add(ask(peers, network, route.getLast(), way.transaction(), String.join(".", witnesses)));
-            List<JsonNode> used = hops.getLast().rows().stream()
-                    .flatMap(Trail::sources)
-                    .filter(source -> source.has("used")
-                            && source.path("transaction").asText().equals(way.transaction()))
-                    .toList();
+            List<JsonNode> used = used(hops.getLast(), way.transaction());
             boolean wasEnteredThere =
                     used.stream().anyMatch(source -> source.path("route").isEmpty());
             Optional<Map.Entry<Way, Set<String>>> before = ways(used.stream()).entrySet().stream()
@@ -78,6 +74,19 @@ public record Trail(String transaction, List<Hop> hops) {
                     : before.map(next -> next.getKey().route()).orElse(List.of());
         }
         return new Trail(way.transaction(), hops);
+    }
+
+    /** Those in the first table that has any. A course that the same import has brought leads back to some other student's exam. */
+    private static List<JsonNode> used(Hop hop, String transaction) {
+        Map<String, List<JsonNode>> byTable = new LinkedHashMap<>();
+        for (JsonNode row : hop.rows()) {
+            sources(row)
+                    .filter(source -> source.has("used")
+                            && source.path("transaction").asText().equals(transaction))
+                    .forEach(source -> byTable.computeIfAbsent(row.path("table").asText(), _ -> new ArrayList<>())
+                            .add(source));
+        }
+        return byTable.values().stream().findFirst().orElse(List.of());
     }
 
     private static Stream<JsonNode> sources(JsonNode explanation) {

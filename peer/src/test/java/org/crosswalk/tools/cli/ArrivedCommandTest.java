@@ -57,6 +57,25 @@ class ArrivedCommandTest extends WithConsortium {
         assertThat(registry.failure("arrived", "east:5")).contains("is not the id of a transaction");
     }
 
+    @Test
+    void aDeleteThatOnlyTakesBackALaterTransactionsWorkHasNotArrivedWhileThatShows() {
+        registry.commit("north", "INSERT INTO exam VALUES (2, 'LAW1', 7)");
+        registry.ok("offline", "laptop");
+        String delete = registry.commit("laptop", "DELETE FROM grade");
+        registry.commit("north", "INSERT INTO enrolment VALUES (2, 'south')");
+        registry.ok("offline", "south");
+        registry.ok("online", "laptop");
+        registry.ok("wait");
+
+        assertThat(registry.rows("south", "SELECT mark FROM exam")).containsExactly("70");
+        assertThat(notYet(delete)).contains("south is still to get it");
+
+        registry.ok("online", "south");
+        registry.ok("wait");
+        assertThat(registry.rows("south", "SELECT mark FROM exam")).isEmpty();
+        registry.ok("arrived", delete);
+    }
+
     private String notYet(String transaction) {
         Registry.Outcome outcome = registry.run("arrived", transaction);
         assertThat(outcome.exitCode()).as(outcome.out()).isEqualTo(1);

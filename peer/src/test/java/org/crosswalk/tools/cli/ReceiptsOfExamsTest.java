@@ -35,6 +35,22 @@ class ReceiptsOfExamsTest extends WithRegistry {
     }
 
     @Test
+    void aSheetHasNotArrivedWhileAnEnrolmentThatBringsMoreOfItIsQueued() {
+        registry.commit("south", "INSERT INTO student VALUES (2, 8, 'Otto')");
+        registry.commit("north", "INSERT INTO enrolment VALUES (7)");
+        String sheet = registry.commit("north", "INSERT INTO exam VALUES (7, 'L101', 8), (8, 'L101', 6)");
+        registry.ok("arrived", sheet);
+
+        registry.ok("offline", "south");
+        registry.commit("north", "INSERT INTO enrolment VALUES (8)");
+        assertThat(registry.run("arrived", sheet).exitCode()).isOne();
+
+        registry.ok("online", "south");
+        registry.ok("wait");
+        registry.ok("arrived", sheet);
+    }
+
+    @Test
     void aNameThatIsCorrectedBesideAnExamIsNoCollision() {
         String both = registry.commit("north", """
                 BEGIN; INSERT INTO enrolment VALUES (7); INSERT INTO exam VALUES (7, 'L101', 8);

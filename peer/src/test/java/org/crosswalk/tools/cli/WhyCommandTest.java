@@ -81,6 +81,15 @@ class WhyCommandTest extends WithConsortium {
         }
     }
 
+    @Test
+    void theExamThatFirstNamedTheCourseIsNoPartOfAnothersTrail() {
+        registry.commit("north", "INSERT INTO enrolment VALUES (2, 'south')");
+        registry.commit("north", "INSERT INTO exam VALUES (2, 'LAW1', 3), (1, 'LAW1', 7)");
+
+        assertThat(why("west", "result", "student=1")).contains("grade = 7").doesNotContain("student = 2");
+        assertThat(why("west", "result", "student=2")).contains("grade = 3").doesNotContain("student = 1");
+    }
+
     private String why(Object... arguments) {
         return squeezed(registry.ok("why", arguments));
     }
