@@ -56,4 +56,5 @@ checks that no later step shows more of one that had arrived. At rest it checks 
 ## Open
 
 - A late transaction that only takes back what later ones had said leaves no saying. A notice names its recipient while it is stuck, but none is written for a laptop.
+- Two trails are wrong: one has a gap, and one goes round a cycle after a corrected key. `TracedScenariosTest` has both.
 - Each question searches the whole transaction, and for a parent all its readers.

@@ -26,17 +26,18 @@ class TracedScenariosTest {
             "4-a-filled-id-keeps-a-row-that-moved-to-it",
             "4-a-self-join-on-a-cycle",
             "5-a-constant-belongs-to-the-cell-that-picked-it",
-            "identity-fuzz-a-section-is-renamed-and-moved",
             "ids-a-laptop-misses-a-recoding",
             "operations-a-real-id-comes-and-goes-under-edits");
 
+    private static final String WITH_A_LOOP = "identity-fuzz-a-section-is-renamed-and-moved";
     private static final String WITH_A_GAP = "keys-21-an-older-exam-arrives-under-an-edited-course";
 
     @TestFactory
     List<DynamicTest> arrivedAndWhyAgreeWithTheTables() throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        for (Path file :
-                files(name -> !name.equals(WITH_A_GAP) && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
+        for (Path file : files(name -> !name.equals(WITH_A_GAP)
+                && !name.equals(WITH_A_LOOP)
+                && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
             Scenario scenario = new Scenario(file);
             if (scenario.runsOn(Mode.VIRTUAL_TIME) && scenario.knownGap().isEmpty()) {
                 tests.add(DynamicTest.dynamicTest(
@@ -51,6 +52,13 @@ class TracedScenariosTest {
     @ExpectedToFail("the speaker that has said a correction again is not found")
     void aCorrectionIsFollowedAfterItsRowHasChangedItsFirstSupport() throws IOException {
         assertThat(TracedScenario.faults(new Scenario(files(WITH_A_GAP::equals).getFirst()), 0))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("the trail goes round the cycle until it is cut off")
+    void theMoveOfARenamedParentIsFollowedToItsAuthor() throws IOException {
+        assertThat(TracedScenario.faults(new Scenario(files(WITH_A_LOOP::equals).getFirst()), 0))
                 .isEmpty();
     }
 

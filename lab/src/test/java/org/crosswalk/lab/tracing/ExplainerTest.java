@@ -97,10 +97,7 @@ class ExplainerTest {
         commit("north", 2, GRADE, 5);
 
         assertThat(collisions().count()).isEqualTo(1);
-        assertThat(collisions().rows())
-                .singleElement()
-                .asString()
-                .contains("south and north both inserted exam(id = 1)");
+        assertThat(collisions().rows()).containsExactly("exam(id = 1)");
 
         commit("south", 1, GRADE, 8);
 

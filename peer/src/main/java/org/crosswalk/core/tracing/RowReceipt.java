@@ -174,7 +174,7 @@ final class RowReceipt {
     private boolean isPlain() {
         return shown != null
                 && shown.parts().size() == 1
-                && item.state().marks.isEmpty()
+                && item.state().marks().isEmpty()
                 && item.state().lives(rel).size() == 1
                 && shown.parts().getFirst().key().equals(item.key)
                 && shown.cells().stream().allMatch(cells -> cells.size() == 1);

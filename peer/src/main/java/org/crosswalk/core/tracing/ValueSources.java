@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -45,7 +46,9 @@ final class ValueSources {
         String origin = plan.peerName(author.origin());
         Optional<Arrival> derived = arrival(tau, items, column, author, cell.route()::equals)
                 .or(() -> arrival(tau, items, Authorship.ROW, author, _ -> true))
-                .filter(found -> found.event.feed() != OWN_EDITS);
+                // No mapping gives a placeholder parent.
+                .filter(found -> found.event.feed() != OWN_EDITS
+                        && !found.event.body.birth().equals(Binding.BIRTH));
         return new Explanation.Source(
                 valueOf(items.getFirst().rel, column, cell),
                 origin,

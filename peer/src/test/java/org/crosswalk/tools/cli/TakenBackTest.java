@@ -15,19 +15,24 @@ class TakenBackTest extends WithRegistry {
     }
 
     @Test
-    void oneThatAGuardHasTakenBackIsLostUntilThatOpensAgain() {
+    void oneOutlastsItsGuardAndIsLostOnceItIsUndone() {
         settled("north", "INSERT INTO exam VALUES (1, 2), (2, NULL)");
         settled("south", "INSERT INTO approval VALUES (1), (2)");
         String appeal = settled("south", "UPDATE exam SET grade = 8 WHERE id = 1");
         String first = settled("south", "UPDATE exam SET grade = 7 WHERE id = 2");
         assertThat(arrived(appeal)).contains("It has arrived");
 
-        String withdrawal = settled("south", "DELETE FROM approval");
-
-        assertThat(arrived(appeal)).contains("north has it, but a value lost", "grade = 8", withdrawal);
-        assertThat(arrived(first)).contains("north has it, but a value lost", "grade = 7");
-        settled("south", "INSERT INTO approval VALUES (1)");
+        settled("south", "DELETE FROM approval");
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY id")).containsExactly("8", "7");
         assertThat(arrived(appeal)).contains("It has arrived");
+
+        registry.ok("undo", appeal);
+        registry.ok("undo", first);
+        registry.ok("wait");
+        assertThat(registry.rows("north", "SELECT grade FROM exam WHERE id = 1"))
+                .containsExactly("2");
+        assertThat(arrived(appeal)).contains("north has it, but a value lost", "grade = 8", "has taken it back");
+        assertThat(arrived(first)).contains("north has it, but a value lost", "grade = 7");
     }
 
     @Test
