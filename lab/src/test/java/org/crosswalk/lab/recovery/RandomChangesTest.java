@@ -95,7 +95,7 @@ class RandomChangesTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("crosswalk.seeds", 6));
+        return LongStream.range(0, Long.getLong("crosswalk.seeds", 20));
     }
 
     static final class Play {
@@ -387,8 +387,15 @@ class RandomChangesTest {
         }
 
         private void settle(Network network) {
+            long latest = hosts.stream()
+                    .mapToLong(host -> host.network().since().clock())
+                    .max()
+                    .orElseThrow();
             for (Host host : hosts) {
-                host.redefine(network);
+                if (!host.network().meansTheSameAs(network)
+                        || host.network().since().clock() < latest) {
+                    host.redefine(network);
+                }
                 host.start();
             }
             Network line = hosts.getFirst().network();

@@ -10,6 +10,7 @@ import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with home's archive. So it is no neighbour
@@ -19,8 +20,8 @@ class BystanderTest implements Observer {
     /** A stranger is told of fewer stuck grades than these. */
     private static final int OVERHEARD = 300;
 
-    private final Network network = network();
-    private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
+    private Network network = network("archive");
+    private Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
     private int grades;
     private long toldStranger;
 
@@ -47,6 +48,18 @@ class BystanderTest implements Observer {
 
     @Test
     void whatAnOutageCostsAStrangerDoesNotGrowWithTheEdits() {
+        requireFlatCost();
+    }
+
+    @Test
+    @ExpectedToFail("a neighbour is told of all that is stuck, against the loss of a disk")
+    void norIfItIsTheWellOnesNeighbour() {
+        network = network("well");
+        cluster = new Cluster(network, 1, Timing.USUAL, this);
+        requireFlatCost();
+    }
+
+    private void requireFlatCost() {
         cluster.startAll();
         cluster.host("troubled").setOffline(true);
         enter(OVERHEARD);
@@ -108,7 +121,7 @@ class BystanderTest implements Observer {
         return cluster.host(peer).tables().rows("grade").size();
     }
 
-    private static Network network() {
+    private static Network network(String partner) {
         Map<String, String> files = new TreeMap<>();
         int port = 7_000;
         for (String peer : List.of("home", "troubled", "well", "archive", "stranger")) {
@@ -125,8 +138,8 @@ class BystanderTest implements Observer {
             mapping b: home.grade(id: i) -> well.grade(id: i).
             mapping c: troubled.grade(id: i) -> well.grade(id: i).
             mapping e: home.course(id: i) -> archive.course(id: i).
-            mapping d: stranger.course(id: i) -> archive.course(id: i).
-            """);
+            mapping d: stranger.course(id: i) -> %s.course(id: i).
+            """.formatted(partner));
         return NetworkReader.read(files);
     }
 }
