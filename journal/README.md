@@ -27,9 +27,21 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [third-line-of-editions](third-line-of-editions.md) | where those definitions are kept |
 | [third-upgrade](third-upgrade.md) | translating the logs of earlier formats |
 | [third-judges](third-judges.md) | the simulator, the sequential run and the oracle of holds |
+| [the-take-over](the-take-over.md) | deleting the second core, what was lost with it, and the layers of folders |
+| [third-old-logs](third-old-logs.md) | old placeholders and edits after an upgrade |
+| [third-lapsed-matches](third-lapsed-matches.md) | what stays when a match ends |
+| [third-stuck-rows](third-stuck-rows.md) | what a stuck row can do to others |
+| [third-large-steps](third-large-steps.md) | large commits, steps and backlogs in slices |
+| [third-deposits-follow-rows](third-deposits-follow-rows.md) | a copy of a transaction wherever it goes |
+| [third-first-read](third-first-read.md) | what a recovered peer shows first |
+| [third-leaks-and-leaving](third-leaks-and-leaving.md) | what a change of definition may send and take back |
+| [tracing-from-sayings](tracing-from-sayings.md) | `why` and `arrived` from what was sent |
+| [changing-columns](changing-columns.md) | widening, renaming and dropping in place |
 | [a-host-for-300-peers](a-host-for-300-peers.md) | the tick, the copy for SQL and the hubs' heaps |
 
 ## The second core
+
+It is deleted. These pages say what it taught.
 
 | page | about |
 |---|---|
