@@ -23,3 +23,14 @@ The core needed two things. Placeholders are named after each column as it came.
 Rows are stored under their keys, so a key's type may not change in that way.
 
 The price is that the statements must stay in `schema.sql`, and that a dropped column's values are not erased.
+
+## Data of an earlier release that comes after the change
+
+A late laptop or an old backup was stranded. The upgrade and `ALTER TABLE` had only been tested apart.
+
+| wrong | cause | rule |
+|---|---|---|
+| It was refused | The old columns were held against the latest edition alone | They may fit any edition, since each keeps the logs of those before it readable |
+| The upgrade never ended | The host asked for the engine's class, which `AlteredEngine` hid | Any engine says whether it is to be reopened |
+
+Reading the code showed two more. The list of changed rows looked up stored names among the new ones, and the picture kept values in the type from before a widening.

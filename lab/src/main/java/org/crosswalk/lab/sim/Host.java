@@ -188,7 +188,7 @@ public final class Host {
     /** Stops the peer, and gives it a disk that is converted from this old one. */
     public void upgrade(Store old) {
         MemoryStore converted = new MemoryStore();
-        Conversion.convert(old, new Plan(network, name, networkKey, peerKey), converted);
+        Conversion.convert(old, new Plan(network.stored(), name, networkKey, peerKey), converted);
         restore(converted);
     }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +146,7 @@ final class Run {
             }
         }
         ready.frames().forEach(host::send);
-        if (engine instanceof PictureEngine picture && picture.hasServed() && owesNothing()) {
+        if (engine.isToBeReopened() && owesNothing()) {
             host.kill();
             host.start();
         }

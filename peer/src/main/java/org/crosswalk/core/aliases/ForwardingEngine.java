@@ -109,6 +109,11 @@ abstract class ForwardingEngine implements Engine {
     }
 
     @Override
+    public boolean isToBeReopened() {
+        return core.isToBeReopened();
+    }
+
+    @Override
     public void took(long ms) {
         core.took(ms);
     }

@@ -60,6 +60,11 @@ public interface Engine {
     /** Drops large work that is under way. It takes no more turns. */
     void close();
 
+    /** Whether the peer is to be opened anew, since its upgrade is due for the next stage. Any thread may ask. */
+    default boolean isToBeReopened() {
+        return false;
+    }
+
     /** Says how long the last turn took. A peer that is slow itself is more patient with its neighbours. */
     void took(long ms);
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.crosswalk.core.aliases.Aliases;
 import org.crosswalk.core.engine.PeerEngine;
@@ -64,7 +63,10 @@ public final class ChangedRows {
             Decoder in = new Decoder(record);
             Table table = requireNonNull(peer.tables().get(place.text()));
             visitor.accept(new Difference(
-                    table, place.values(), in.flag() ? in.values() : null, in.flag() ? in.values() : null));
+                    table,
+                    place.values(),
+                    in.flag() ? table.widen(in.values()) : null,
+                    in.flag() ? table.widen(in.values()) : null));
         });
     }
 
@@ -87,8 +89,11 @@ public final class ChangedRows {
     private void noteIfOther(Step.Change ofCore) {
         Step.Change now = aliases.shown(ofCore);
         List<Value> before = picture.get(now.table(), now.key()) instanceof PictureRow row ? row.values() : null;
-        if (!Objects.equals(before, now.row())) {
-            note(new Difference(now.table(), now.key(), before, now.row()));
+        List<Value> after = requireNonNull(now.row());
+        if (before == null
+                || now.table().keptColumns().stream()
+                        .anyMatch(column -> !before.get(column).equals(after.get(column)))) {
+            note(new Difference(now.table(), now.key(), before, after));
         }
     }
 

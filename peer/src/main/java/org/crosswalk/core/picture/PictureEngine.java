@@ -109,8 +109,9 @@ public final class PictureEngine implements Engine {
         return opened;
     }
 
-    /** Whether the peer is to be opened anew, since its picture is no longer to show. Any thread may ask. */
-    public boolean hasServed() {
+    /** It is once the picture is no longer to show. */
+    @Override
+    public boolean isToBeReopened() {
         return hasServed;
     }
 

@@ -3,6 +3,7 @@ package org.crosswalk.core.picture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,15 @@ import org.crosswalk.model.value.Value;
  * @param entered the columns whose values somebody has entered, unlike a default
  */
 public record PictureRow(List<Value> values, boolean isOwn, long clock, Set<Integer> entered) {
+    /** It may have been stored before columns were added or their types widened. */
     static PictureRow read(Table table, byte[] record) {
         Decoder in = new Decoder(record);
-        return new PictureRow(
-                requireNonNull(table.widen(in.values())), in.flag(), in.number(), Set.copyOf(in.list(in::integer)));
+        List<Value> values = Streams.zip(
+                        table.columns().stream(),
+                        requireNonNull(table.widen(in.values())).stream(),
+                        (column, value) -> column.type().fitOrKeep(value))
+                .toList();
+        return new PictureRow(values, in.flag(), in.number(), Set.copyOf(in.list(in::integer)));
     }
 
     Encoder encode() {

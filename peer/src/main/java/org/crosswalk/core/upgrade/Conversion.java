@@ -145,12 +145,20 @@ public final class Conversion {
 
     private void requireSameTables() {
         for (OldStore.Shape shape : old.shapes()) {
-            if (misfit(shape, peer.tables().get(shape.table())) instanceof String problem) {
+            if (misfit(shape, peer.tables().get(shape.table())) instanceof String problem && !fitsAnEdition(shape)) {
                 throw new IllegalArgumentException(
                         "%1$s cannot start on its data with this definition: in table %1$s.%2$s, %3$s. Nothing was changed. Undo that, or add a new table instead"
                                 .formatted(peer.name(), shape.table(), problem));
             }
         }
+    }
+
+    /** An edition keeps what was written under those before it readable, whatever it renames, widens or drops. */
+    private boolean fitsAnEdition(OldStore.Shape shape) {
+        return plan.network.editions().reversed().stream()
+                .takeWhile(edition -> edition.peers().containsKey(peer.name()))
+                .anyMatch(edition ->
+                        misfit(shape, edition.peer(peer.name()).tables().get(shape.table())) == null);
     }
 
     /** Why a log that was written for this shape would be misread, or null. */

@@ -14,7 +14,6 @@ import java.util.function.LongUnaryOperator;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.DiskVersion;
-import org.crosswalk.core.picture.PictureEngine;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.credentials.Roster;
 import org.crosswalk.host.link.Links;
@@ -49,7 +48,7 @@ public final class Instance {
         this.store = store;
         this.links = links;
         streamSeries = engine.streamSeries();
-        isToBeReopened = () -> engine instanceof PictureEngine picture && picture.hasServed();
+        isToBeReopened = engine::isToBeReopened;
         steps = new StepPublisher(
                 engine.stepSeries(), engine.lastStep(), published -> tables().publish(published), meters);
         driver = new Driver(engine, store, links, steps, meters);

@@ -237,7 +237,7 @@ public final class Keeper {
         Instance opened;
         boolean isRestored;
         try {
-            Upgrade.endIfDue(store, network.peer(name), data);
+            Upgrade.endIfDue(store, network.stored().peer(name), data);
             lastVersion.check(store);
             isRestored = DiskState.isRestored(new Batch(store));
             // Without a neighbour, what the backup lacks is lost, and has to be sent again.

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.logging.Logger;
-import java.util.stream.IntStream;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.ChangedRows;
@@ -73,16 +72,17 @@ public final class Upgrade {
         Table table = difference.table();
         String change = difference.before() == null ? "added" : difference.after() == null ? "removed" : "changed";
         return List.of(
-                new Value.Text(table.name()),
+                new Value.Text(table.title()),
                 new Value.Text(change),
                 inWords(table, difference.before()),
                 inWords(table, difference.after()));
     }
 
     private static Value inWords(Table table, @Nullable List<Value> row) {
+        List<Integer> kept = table.keptColumns();
         return row == null
                 ? Value.NULL
                 : new Value.Text(
-                        table.describe(IntStream.range(0, row.size()).boxed().toList(), row));
+                        table.describe(kept, kept.stream().map(row::get).toList()));
     }
 }

@@ -56,6 +56,14 @@ public record Table(
         return storedAs == null ? column : storedAs.position(columns.get(column).name());
     }
 
+    /** The positions of the columns that are not dropped. */
+    public List<Integer> keptColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(column -> !columns.get(column).isDropped())
+                .boxed()
+                .toList();
+    }
+
     public enum Generator {
         /** An integer, where the insert gives none. */
         IDENTITY,
