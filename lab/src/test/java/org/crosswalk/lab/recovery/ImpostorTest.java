@@ -17,9 +17,11 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -64,9 +66,36 @@ class ImpostorTest {
     }
 
     @Test
-    @ExpectedToFail("a row that comes home has its key there, so a receiver does not check a head's constants")
     void anotherConstantIsRefused() {
         requireRefused(OTHERS + AGREED.replace("'south'", "'east'"), "south");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "6, false"})
+    void outsideTheKeyOnlyTheAgreedConstantIsTaken(int grade, boolean isAgreed) {
+        agreed = network(OTHERS + AGREED.replace("grade: i", "grade: 5"));
+        north = engine(agreed, "north");
+        Network souths = network(OTHERS + AGREED.replace("grade: i", "grade: " + grade));
+        assertThat(isTaken(engine(souths, "south"), souths, "south")).isEqualTo(isAgreed);
+        assertThat(rows()).isEqualTo(isAgreed ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INTEGER", "DECIMAL(4,1)", "REAL"})
+    void aFormerConstantIsTakenAlsoInAWiderColumn(String type) {
+        String former = OTHERS + AGREED.replace("grade: i", "grade: 5");
+        MemoryStore disk = new MemoryStore();
+        Network first = network(former);
+        Engine south = engine(first, "south", disk);
+        insert(south, first, "south");
+        for (long nowMs = -2_000; nowMs < 0; nowMs += 100) {
+            south.turn(nowMs, 1);
+        }
+        agreed = network(SCHEMA.replace("grade INTEGER", "grade " + type), former.replace("grade: 5", "grade: 6"))
+                .after(first, new Tau(1L << 40, Tau.EDITIONS, 0), true);
+        north = engine(agreed, "north");
+        assertThat(carry(engine(agreed, "south", disk))).isTrue();
+        assertThat(rows()).isEqualTo(1);
     }
 
     @Test
@@ -173,14 +202,22 @@ class ImpostorTest {
     }
 
     private static Engine engine(Network network, String name) {
+        return engine(network, name, new MemoryStore());
+    }
+
+    private static Engine engine(Network network, String name, MemoryStore disk) {
         Identity identity = new Identity(name, new byte[32], new byte[32], false, name.hashCode());
-        return Engines.open(network, identity, new MemoryStore(), Limits.USUAL, ThreadCoroutine::new);
+        return Engines.open(network, identity, disk, Limits.USUAL, ThreadCoroutine::new);
     }
 
     private static Network network(String mappings) {
+        return network(SCHEMA, mappings);
+    }
+
+    private static Network network(String schema, String mappings) {
         Map<String, String> files = new HashMap<>(Map.of("mappings/all.map", mappings));
         for (String peer : List.of("east", "north", "south")) {
-            files.put("peers/" + peer + "/schema.sql", SCHEMA);
+            files.put("peers/" + peer + "/schema.sql", schema);
             files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
         }
         return NetworkReader.read(files);

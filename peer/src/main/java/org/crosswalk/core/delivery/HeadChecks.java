@@ -9,18 +9,26 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.value.Value;
 
-/** Says whether a change keeps to the columns of the head that it names. Constants are not checked: a row that comes home has its key there. */
+/** Says whether a change keeps to the columns and constants of the head that it names. */
 final class HeadChecks {
+    /** @param texts a head's atom in each text that its mapping has had */
+    private record Written(List<Mapping.Atom> texts, List<HeadConstant> constants) {}
+
     private final Plan plan;
-    /** By head: that atom in each text that its mapping has had. */
-    private final Map<Integer, List<Mapping.Atom>> texts = new HashMap<>();
+    private final Map<Integer, Written> byHead = new HashMap<>();
 
     HeadChecks(Plan plan) {
         this.plan = plan;
     }
 
     boolean fits(Change change) {
-        for (Mapping.Atom atom : texts.computeIfAbsent(change.head, this::textsOf)) {
+        Written written = byHead.computeIfAbsent(change.head, this::written);
+        for (HeadConstant constant : written.constants) {
+            if (!constant.isKeptBy(change, plan)) {
+                return false;
+            }
+        }
+        for (Mapping.Atom atom : written.texts) {
             if (hasKeyOf(atom, change.row) && hasCellsOf(atom, change.body.cells())) {
                 return true;
             }
@@ -28,11 +36,15 @@ final class HeadChecks {
         return false;
     }
 
-    private List<Mapping.Atom> textsOf(int head) {
-        return plan.atlas.numbers.versions().stream()
+    private Written written(int head) {
+        List<Mapping.Atom> texts = plan.atlas.numbers.versions().stream()
                 .filter(version -> version.number() == head / Plan.HEADS - 1)
                 .map(version -> version.mapping().head().get(head % Plan.HEADS))
                 .toList();
+        List<HeadConstant> constants = texts.getLast().terms().stream()
+                .flatMap(term -> HeadConstant.of(texts, term.column()).stream())
+                .toList();
+        return new Written(texts, constants);
     }
 
     private boolean hasKeyOf(Mapping.Atom atom, List<Value> address) {

@@ -1,0 +1,18 @@
+# Checking a neighbour's constants and origins
+
+The second core refused another constant than a head names, and an origin that cannot feed the sender. The third did neither, and three cases of `ImpostorTest` failed.
+A refused frame is sent again for ever, so a check that can refuse an honest one is worse than none.
+
+## Constants
+| option | result |
+|---|---|
+| check every change | refused an honest frame in a random network: a row that comes home is addressed to its key there |
+| check every cell, and the key only of a claim that gives a row | chosen. No refusal in the scenarios (2 seeds), `serial --changes 4 --seeds 150 --edits 100`, `faults --virtual 8`, `ConversionTest` and `RandomChangesTest` |
+
+Each column is checked by itself against all texts that the mapping has had, since a claim can go on saying a value of a former text.
+Numbers are compared as `REAL`, since a former text's constant is fitted to a column that has been widened since. Fractions are left out from caution; no failing case is known.
+A head without constants costs a loop over an empty list. That was not measured.
+
+## Origins
+Not restored. Two neighbours need only the last edition that changed a mapping between them. So after an edition adds `east -> south`, north may lack it, and south's honest frames in east's name look like forged ones.
+A check would need either that such an edition stops every link downstream until it is applied there, or the sender's word that it has a later edition, which a dishonest one would give too.
