@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     /** Lost disks and the staged features have tests of their own, and long histories take too long. */
@@ -108,6 +109,12 @@ class SimulationTest {
         Case knot = Case.drawn(2081973, Menu.without().unstaged());
         Verdict verdict = Trial.play(knot, knot.blueprint().read(), new WorkLimit(335_000_000));
         assertNull(verdict.failure(), verdict::describe);
+    }
+
+    @Test
+    @ExpectedToFail("cycles that invent ids take more than the usual work")
+    void rankedCyclesThatInventIdsEndInTime() {
+        rareCasesKeepEveryPromise(7016572);
     }
 
     @Test
