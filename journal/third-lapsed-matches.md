@@ -31,6 +31,16 @@ A single mapping with an approval as its guard now keeps the mark when the appro
 | An own edit was acknowledged and did not show | It overrides every row that its transaction merges it with | |
 | An own delete did not show while an earlier transaction, which unbinds the row, was hidden | It deletes that part too | Making readers test each binding. Their steps would not list the rows that change |
 
+## Renames
+
+Scenarios from the contract found a further family, so we played 500 random histories of renames, visits, corrections and undos against a model that keeps the last write of each student. Its script is not kept; its shrunk cases are scenarios.
+
+| fault | rule |
+|---|---|
+| A correction could not be undone after home had renamed the row | A moved own row takes no correction along as its own value |
+| The undo of a rename left the new key's edits behind | An own row that comes back may have moved, and an undone move leaves a ghost |
+| A ghost withdrew its corrections when its row took the old key again | A row also remembers when it left |
+
 ## A word must not depend on needless steps
 
 Each difference from the sequential run that we traced was a speaker that said something else when stepped again with nothing changed: a doubt that began too early, the recalled moments above, a speaker whose memory went round in a circle, and a real id that was told for the wrong placeholder.
@@ -46,10 +56,11 @@ Reading rows did not find them. Logging each step of the engines, and printing t
 | A row rested on its own correction | It has a second deduction without values |
 | A key that was copied into a second column made a plain exchange a recursion | Such twins do not mix columns |
 
-The last two were found by scenarios that we wrote from the contract, and not by 6,000 random networks: the sequential run has the same meaning, and so the same faults. Five of fifteen such scenarios failed for a fault of the meaning.
+The last two were found by scenarios that we wrote from the contract, and not by 6,000 random networks: the sequential run has the same meaning, and so the same faults.
 
 ## What is open
 
-- `properties` fails about one seed in 200. Most delete a copy and use its key again, after which a value that mappings do give shows at a moment that the judge does not expect.
+- `properties` fails 14 of 2,002 seeds from 120000, against 13 before these changes. Most delete a copy and use its key again, after which a value that mappings do give shows at a moment that the judge does not expect.
 - `chase` with keys and several target peers expects an equality at one peer to change the rows of the peer before it. Equalities only flow along mappings.
+- `chase --invent --keys --uniques` has a row too many for seed 40987, and reports a needless stop for 40928. Both passed before these changes.
 - The cases in `lab/cases` that are marked as known gaps.
