@@ -27,12 +27,14 @@ The rule was not met to the letter. [Known issues](../docs/known-issues.md) mark
 - A delete that was made offline before a mapping was added takes its parent away and holds the own child. Promise 3 holds the delete. "A new mapping sends nothing that had ended" pulls the other way.
 - A relay passes on a delete that it holds, as promise 1 asks. An own row that only joins that parent therefore leaves the peers beyond it.
 - A commit no longer waits for a hidden earlier delete, so a mapping within the peer can give its row a step late.
+- A receiver does not check that an origin feeds the sender, since it may lack the edition that adds that feed.
+- One random network lets a row go back for a step (`a-delete-does-not-stay-done`).
 
 We switched because the second core had some 70 known issues and could not carry the load.
 
 ## Carrying tests over weakens them
 A second reader went through every changed expectation, limit and seed, and rejected six changes. Each had a plausible reason in its commit. One test expected the new wrong result, one had 6 seeds left and restarted all peers before it judged them,
-one had moved its bystander further away, and one had lost a failing seed. The first three are restored, as passing tests or as open bugs. A test of the heap that waiting takes has no successor.
+one had moved its bystander further away, and one had lost a failing seed. All four are restored, as passing tests or as open bugs. A test of the heap that waiting takes has no successor.
 Eleven of the second core's open cases now pass, but under a weaker judge of reads, so they do not count as mended.
 
 ## The layers
