@@ -11,6 +11,8 @@ import org.crosswalk.model.value.Tau;
  * @param weighed the rows by whose events the culprit was chosen
  */
 record Fault(String reason, String message, Row row, Tau culprit, List<Row> weighed) {
+    private static final String OUT_OF_ORDER = "an earlier transaction of its origin is held";
+
     /** In the order in which they are mended. */
     enum Kind {
         /** A transaction cannot do without one that is held. */
@@ -26,6 +28,10 @@ record Fault(String reason, String message, Row row, Tau culprit, List<Row> weig
     }
 
     static Fault overtaker(Row row, Tau culprit) {
-        return new Fault("row_held", "an earlier transaction of its origin is held", row, culprit, List.of());
+        return new Fault("row_held", OUT_OF_ORDER, row, culprit, List.of());
+    }
+
+    boolean isOfOrder() {
+        return message.equals(OUT_OF_ORDER);
     }
 }

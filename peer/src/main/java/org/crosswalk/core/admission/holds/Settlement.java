@@ -162,8 +162,19 @@ final class Settlement {
                 .map(each -> footprint(each.getKey(), each.getValue()))
                 .toList();
         Map<Integer, Tau> firstHeld = strictOrder.firstHeld(tried.keySet());
+        Map<Tau, Footprint> causesOfFirst = new HashMap<>();
         tried.forEach((writer, faults) -> {
             Footprint footprint = footprint(writer, faults);
+            // Under strict_order, a later one that was held sooner may be what keeps back the first one's correction.
+            if (firstHeld.get(writer.origin()) instanceof Tau first
+                    && !faults.getLast().isOfOrder()) {
+                Footprint causes = causesOfFirst.computeIfAbsent(first, _ -> new Footprint());
+                if (writer.equals(first)) {
+                    footprint.addAll(causes);
+                } else {
+                    causes.addAll(footprint);
+                }
+            }
             // Whoever disturbs what made another hold needless must try that one again too.
             ofNeedless.stream().filter(footprint::writesInto).toList().forEach(footprint::addAll);
             // Which of its own faults a later one is found to have would depend on when it came.
