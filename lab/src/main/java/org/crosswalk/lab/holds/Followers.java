@@ -102,8 +102,8 @@ record Followers(Reading reading) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
-            } else if (takesAKeptKey(input)) {
-                return Optional.of("takes the key " + row + ", which only a hold keeps");
+            } else if (meetsAKeptKey(input)) {
+                return Optional.of("takes or frees the key " + row + ", which only a hold keeps");
             }
         }
         return Optional.empty();
@@ -126,10 +126,10 @@ record Followers(Reading reading) {
                 && ofItsTransaction.stream().noneMatch(other -> other.item().equals(input.item()) && supports(other));
     }
 
-    private boolean takesAKeptKey(Input input) {
+    private boolean meetsAKeptKey(Input input) {
         Life real = rowBefore(input, reading.whole());
         Life seen = rowBefore(input, reading.shown());
-        return supports(input)
+        return (supports(input) || isDeleteAtOrigin(input))
                 && seen != null
                 && !seen.births().has(input.body().birth())
                 && (real == null || !real.births().has(seen.birth()));
@@ -139,6 +139,12 @@ record Followers(Reading reading) {
         return input.kind() == State.START
                 && input.body().exists()
                 && input.body().isForReaders();
+    }
+
+    private static boolean isDeleteAtOrigin(Input input) {
+        return input.kind() == State.END
+                && input.body().exists()
+                && input.body().birth().isSome();
     }
 
     private static boolean givesValues(Input input) {

@@ -19,8 +19,9 @@ final class HeldWith {
     private HeldWith() {}
 
     /**
-     * The first that shows in an item, or none. It brings a value that was computed from the held one, takes a key that only
-     * the hold keeps, or updates a row that only the held one supports. An own one is held only for the last, behind an own insert.
+     * The first that shows in an item, or none. It brings a value that was computed from the held one, inserts or deletes
+     * a row under a key that only the hold keeps, or updates a row that only the held one supports.
+     * An own one is held only for the last, behind an own insert.
      */
     static Tau first(Row row, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
@@ -35,7 +36,7 @@ final class HeldWith {
                             ? followsOwnInsert(row, shown, event, visibility)
                             : follows(
                                     row,
-                                    isSupport(event) ? shownBefore.getOrDefault(event.tau.txn(), shown) : shown,
+                                    startsOrBuries(event) ? shownBefore.getOrDefault(event.tau.txn(), shown) : shown,
                                     event,
                                     visibility))) {
                 found.add(event.txn);
@@ -49,13 +50,13 @@ final class HeldWith {
             return true;
         }
         boolean givesValues = (event.kind == State.START || event.kind == State.CHANGE) && event.body.isForReaders();
-        if (row.rel.isBindings() || !givesValues || !mayHaveHeldBefore(row, event, visibility)) {
+        if (row.rel.isBindings() || !(givesValues || isBurial(event)) || !mayHaveHeldBefore(row, event, visibility)) {
             return false;
         }
         Life visible = shown.live(row.rel);
         Life before = row.stateAt(event.tau.txn().previous()).live(row.rel);
-        return isSupport(event)
-                ? takesKeptKey(event, visible, before)
+        return startsOrBuries(event)
+                ? meetsKeptKey(event, visible, before)
                 : updatesHiddenRow(event, visible, before)
                         && row.events.stream()
                                 .noneMatch(other -> other.tau.isOfSameTxn(event.tau)
@@ -69,14 +70,27 @@ final class HeldWith {
                 && !row.rel.isBindings()
                 && insert.origin() == event.txn.origin()
                 && visibility.isHeld(insert)
-                && updatesHiddenRow(
-                        event,
-                        shown.live(row.rel),
-                        row.stateAt(event.tau.txn().previous()).live(row.rel));
+                && hasBirth(row.stateAt(event.tau.txn().previous()).live(row.rel), event)
+                && !hasBirth(shown.live(row.rel), event);
+    }
+
+    private static boolean hasBirth(@Nullable Life life, Event event) {
+        return life != null && life.births().has(event.body.birth());
     }
 
     private static boolean isSupport(Event event) {
         return event.kind == State.START && event.body.exists();
+    }
+
+    /** A delete at the row's origin. */
+    private static boolean isBurial(Event event) {
+        return event.kind == State.END
+                && event.body.exists()
+                && event.body.birth().isSome();
+    }
+
+    private static boolean startsOrBuries(Event event) {
+        return isSupport(event) || isBurial(event);
     }
 
     private static boolean mayHaveHeldBefore(Row row, Event event, Visibility visibility) {
@@ -84,11 +98,11 @@ final class HeldWith {
                 || row.events.stream().anyMatch(other -> other.tau.isBefore(event.tau) && visibility.isHeld(other));
     }
 
-    private static boolean takesKeptKey(Event start, @Nullable Life visible, @Nullable Life before) {
+    private static boolean meetsKeptKey(Event event, @Nullable Life visible, @Nullable Life before) {
         return visible != null
-                && !visible.births().has(start.body.birth())
+                && !visible.births().has(event.body.birth())
                 && (before == null || !before.births().has(visible.birth()))
-                && visible.since().isBefore(start.tau.txn());
+                && visible.since().isBefore(event.tau.txn());
     }
 
     @SuppressWarnings("ReferenceEquality") // GONE is a marker.
