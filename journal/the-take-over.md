@@ -28,7 +28,6 @@ The rule was not met to the letter. [Known issues](../docs/known-issues.md) mark
 - A relay passes on a delete that it holds, as promise 1 asks. An own row that only joins that parent therefore leaves the peers beyond it.
 - A commit no longer waits for a hidden earlier delete, so a mapping within the peer can give its row a step late.
 - A receiver does not check that an origin feeds the sender, since it may lack the edition that adds that feed.
-- One random network lets a row go back for a step (`a-delete-does-not-stay-done`).
 
 We switched because the second core had some 70 known issues and could not carry the load.
 
