@@ -47,3 +47,60 @@ The profile of processes is flat: joins and firing 14%, the first compiler 10%, 
   and a third on firing. So slow seals seem to breed reliances, which slow the seals further. That this is what happened on processes is not proved, and it is not mended.
 - When a gathered row's derivation ends and nothing replaces it, as with a stopgap from a ring, `Picker.replace` reads every child. That was 1 to 5% here, and by reading grows with the size of a course.
 - We had guessed that the store and the syncs would lead. Together they are about a sixth.
+
+## 30 peers, before and after the fixes
+
+`bin/crosswalk-lab week --dir /tmp/week --peers 30 --rows 100000 --seed 11 --rate 300 --seconds 40`, three times at each commit in turn, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+No run had a late delivery, or a difference in its 143,826 rows.
+
+| | d496f29 | a739749f |
+|---|---|---|
+| last registry shows an edit, p99 | 1.68, 1.46, 1.57 s | 1.80, 1.68, 2.04 s |
+| acknowledged, p99 | 247, 245, 197 ms | 309, 359, 291 ms |
+| processor time for each derived row | 7.2, 7.4, 7.6 ms | 8.8, 8.8, 8.3 ms |
+| memory afterwards | 4.9, 4.8, 4.8 GiB | 5.0, 5.0, 4.9 GiB |
+| loading | 13.1, 11.5, 10.7 s | 14.6, 14.3, 13.4 s |
+
+## 100 peers on 8 cores
+
+This is [the grading-week benchmark](../docs/benchmark.md), with fsync and TLS on, on an otherwise idle machine with 32 AMD EPYC cores. The peers have 8 of them, and the driver 8 others.
+
+```sh
+week="bin/crosswalk-lab week --dir /tmp/week"
+taskset -c 0-7 $week --peers 100 --rows 150000 --steps generate,up
+taskset -c 16-23 $week --steps load
+taskset -c 16-23 $week --steps run --rate 400 --seconds 15
+taskset -c 16-23 $week --steps run,check,down --rate 1667 --seconds 30 --patience 90
+```
+
+Each cell lists three runs, which were made in turn with those of the other commit. Commit 8910e27 has the first core.
+
+| | 5ecfd9c | 8910e27 | must |
+|---|---|---|---|
+| **1,667 edits a second** | **void**, **void**, **void** | valid, **void**, valid | |
+| deliveries that were late or never came | 4, 11, 6 | 0, 1, 0 | 0 |
+| last registry shows an edit, p99 | 25, 47, 37 s | 24, 26, 23 s | slowest 10 s |
+| processor time for each derived row | 1.34, 1.62, 1.46 ms | 1.54, 1.69, 1.57 ms | 1 ms |
+| memory afterwards | 12.1, 12.2, 12.0 GiB | 10.0, 9.8, 10.0 GiB | 28 GiB |
+| disk for each visible row, logs included | 3.3, 3.6, 3.6 kB | 1.7, 1.7, 1.7 kB | |
+| **400 edits a second**, just after loading | | | |
+| last registry shows an edit, p99 | 3.0, 3.0, 3.0 s | 1.6, 2.2, 1.7 s | |
+| processor time for each derived row | 2.6, 2.9, 2.8 ms | 4.3, 4.4, 4.5 ms | |
+| **loading** | 23, 23, 23 s | 25, 26, 24 s | |
+
+Every final row and hold was right in the runs of 8910e27 and in the first of 5ecfd9c. For the other two that result was not kept. The missing deliveries that were printed are all deletes. That happens rightly if a grade's
+insert and delete show in the same step, but was not confirmed. Runs this short include much warming up, and their rows fit in the page cache.
+
+## Large work
+
+`bin/crosswalk-lab stalls` sends 100,000 rows down a chain of peers, while each writes and reads ten times a second, and another origin enters exams in the same
+table. These are the longest times in seconds, at origin, relay and far end: the medians of three runs, with four peers on an idle 32-core AMD EPYC machine.
+
+| large work | answered | shown at the end | a local write | a read | another origin's edit |
+|---|---|---|---|---|---|
+| none | | | 0.0, 0.1, 0.1 | 0.1, 0.1, 0.2 | 0.3, 0.3, 0.3 |
+| one transaction | 12.9 | 25.8 | 0.8, 0.5, 0.6 | 0.7, 0.3, 0.5 | 1.6, 1.9, 1.8 |
+| a fan-out at the origin | 0.0 | 6.4 | 0.1, 0.4, 0.4 | 0.2, 0.4, 0.5 | 0.7, 0.8, 0.9 |
+| a fan-out at the relay | 0.0 | 5.9 | 0.1, 0.0, 0.4 | 0.1, 0.0, 0.3 | 0.6, 0.6, 0.7 |
+| a backlog of 1,000 sheets | | 12.8 | 0.1, 0.4, 0.2 | 0.1, 0.4, 0.2 | 1.3, 2.0, 1.9 |
+| a request of about 60 MiB | 13.1 | 32.4 | 3.3, 1.9, 2.1 | 1.2, 1.1, 1.1 | 5.8, 6.5, 6.5 |
