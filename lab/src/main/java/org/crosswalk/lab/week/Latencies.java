@@ -36,13 +36,18 @@ public final class Latencies {
     }
 
     String summary() {
-        return "p50 %s, p90 %s, p99 %s, p99.9 %s, slowest %s (%s edits)"
+        return summary("edits");
+    }
+
+    String summary(String counted) {
+        return "p50 %s, p90 %s, p99 %s, p99.9 %s, slowest %s (%s %s)"
                 .formatted(
                         percentile(50),
                         percentile(90),
                         percentile(99),
                         percentile(99.9),
                         percentile(100),
-                        Report.count(count()));
+                        Report.count(count()),
+                        counted);
     }
 }

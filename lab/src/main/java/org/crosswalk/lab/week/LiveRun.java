@@ -30,6 +30,7 @@ final class LiveRun {
     private final Report report;
     private final RandomGenerator random;
     private final Traffic traffic;
+    private final Readers readers;
     private final Tracker tracker = new Tracker();
     private final Lane live = new Lane();
     private final BitSet down = new BitSet();
@@ -43,6 +44,7 @@ final class LiveRun {
         registers.runs++;
         random = new SplittableRandom(registers.plan.seed() + registers.runs).split();
         traffic = new Traffic(registers, options.fanOutRows, random);
+        readers = new Readers(registers, peers);
     }
 
     /** Returns how long the edits took to show. Every transaction has been answered by then. */
@@ -73,6 +75,7 @@ final class LiveRun {
             new Description(report).traffic(traffic, options.seconds);
             report.heading("Timings");
             timings(verdict);
+            readers.finish(this::mayBeAbsent, report);
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
             for (Trouble trouble : troubles) {
@@ -104,6 +107,7 @@ final class LiveRun {
             for (Trouble trouble : troubles) {
                 trouble.at(second);
             }
+            readers.second(start + TimeUnit.SECONDS.toNanos(second));
             for (Schedule.Slot slot : schedule.second(second)) {
                 List<Transaction> transactions = traffic.write(slot);
                 long due = start + slot.dueNanos();
@@ -175,6 +179,11 @@ final class LiveRun {
                 "deliveries",
                 "%s, and %s more steps named a transaction"
                         .formatted(Report.count(verdict.deliveries()), Report.count(verdict.unexpectedSteps())));
+    }
+
+    /** A campus that works offline still answers. An audited run may have faults that the driver is not told of. */
+    private boolean mayBeAbsent(Campus campus) {
+        return options.audit || (down.get(campus.index()) && traffic.closed.get(campus.index()));
     }
 
     private String state() {

@@ -3,6 +3,7 @@ package org.crosswalk.lab.week;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The model: what the consortium's registries should say, once everything has arrived. */
 final class Registers {
@@ -74,6 +75,11 @@ final class Registers {
 
     List<Student> visitors(Campus campus) {
         return visitors.get(campus.index());
+    }
+
+    /** Its own students, and then its visitors. */
+    List<Student> known(Campus campus) {
+        return Stream.concat(own(campus).stream(), visitors(campus).stream()).toList();
     }
 
     /** The other campuses' courses that this one has entered under ids of its own. */

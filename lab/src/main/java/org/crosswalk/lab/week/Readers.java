@@ -1,0 +1,117 @@
+package org.crosswalk.lab.week;
+
+import static org.crosswalk.lab.week.Family.Trait.COURSE_IDS;
+import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.crosswalk.host.client.ApiException;
+
+/** Asks every peer for one student's transcript each second, whether or not it has answered the last time. */
+final class Readers {
+    /** @param absent whether the peer gave no answer, or said that it cannot serve yet */
+    private record Failure(Campus campus, boolean absent, String message) {}
+
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    private final Peers peers;
+    private final Consortium consortium;
+    /** At each campus, the students who have a grade there from before the run. No clerk deletes their last one. */
+    private final List<List<Student>> graded;
+    /** Its own, so that reading does not change which edits are drawn. */
+    private final RandomGenerator random;
+
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Latencies answered = new Latencies();
+    private final List<Failure> failures = new ArrayList<>();
+
+    Readers(Registers registers, Peers peers) {
+        this.peers = peers;
+        consortium = registers.consortium;
+        random = new SplittableRandom(registers.plan.seed() - registers.runs);
+        graded = consortium.campuses().stream()
+                .map(campus -> registers.known(campus).stream()
+                        .filter(student -> !student.grades.isEmpty())
+                        .toList())
+                .toList();
+    }
+
+    /** Each query of the second that starts then is due at a random moment in it. */
+    void second(long startNanos) {
+        for (Campus campus : consortium.campuses()) {
+            Student student = Clerk.any(graded.get(campus.index()), random);
+            long dueNanos = startNanos + random.nextLong(TimeUnit.SECONDS.toNanos(1));
+            if (student != null) {
+                var _ = threads.submit(() -> {
+                    Thread.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+                    ask(campus, student, dueNanos);
+                    return null;
+                });
+            }
+        }
+    }
+
+    private void ask(Campus campus, Student student, long dueNanos) {
+        try {
+            boolean empty = peers.at(campus.index())
+                    .withTimeout(LIMIT)
+                    .query(List.of(transcript(campus.family(), student)))
+                    .at("/0/rows")
+                    .isEmpty();
+            if (empty) {
+                fail(new Failure(campus, false, "the transcript of " + Rows.number(student.id) + " is empty"));
+            } else {
+                succeed(System.nanoTime() - dueNanos);
+            }
+        } catch (IOException problem) {
+            boolean absent = !(problem instanceof ApiException refusal) || refusal.status() == 503;
+            fail(new Failure(campus, absent, String.valueOf(problem.getMessage())));
+        }
+    }
+
+    static String transcript(Family family, Student student) {
+        Family.Words words = family.words();
+        return ("SELECT s.name, c.%s, c.title, e.%s, e.taken_on FROM %s s JOIN %s e ON e.student = s.%s"
+                        + " JOIN %s c ON c.%s = e.course WHERE s.%s = '%s' ORDER BY e.taken_on, c.title")
+                .formatted(
+                        words.code(),
+                        words.grade(),
+                        words.student(),
+                        words.exam(),
+                        family.has(STUDENT_IDS) ? "id" : words.number(),
+                        words.course(),
+                        family.has(COURSE_IDS) ? "id" : words.code(),
+                        words.number(),
+                        Rows.number(student.id));
+    }
+
+    private synchronized void succeed(long nanos) {
+        answered.record(nanos, 1);
+    }
+
+    private synchronized void fail(Failure failure) {
+        failures.add(failure);
+    }
+
+    /** Waits for the last answers. A failed query voids the run, unless its peer was absent and may have been. */
+    void finish(Predicate<Campus> mayBeAbsent, Report report) {
+        threads.close();
+        report.figure("transcripts read, from when due", answered.summary("queries"));
+        List<String> wrong = failures.stream()
+                .filter(failure -> !failure.absent() || !mayBeAbsent.test(failure.campus()))
+                .map(failure -> "a query at " + failure.campus().name() + " failed: " + failure.message())
+                .toList();
+        if (wrong.size() < failures.size()) {
+            report.figure("queries to peers that were down", Report.count(failures.size() - wrong.size()));
+        }
+        report.faults("queries that failed", wrong);
+    }
+}
