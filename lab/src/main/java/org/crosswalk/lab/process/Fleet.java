@@ -157,7 +157,8 @@ public final class Fleet implements AutoCloseable {
         for (String neighbour : network.neighbours(peer)) {
             Peer.Address link = network.peer(neighbour).link();
             if (link != null) {
-                Line line = new Line(link.port(), () -> isCut(peer, neighbour), () -> isCut(neighbour, peer));
+                Line line =
+                        new Line(link.host(), link.port(), () -> isCut(peer, neighbour), () -> isCut(neighbour, peer));
                 lines.add(line);
                 changed.computeIfPresent(
                         "peers/" + neighbour + "/peer.toml",

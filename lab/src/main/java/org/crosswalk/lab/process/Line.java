@@ -12,24 +12,27 @@ import java.util.function.BooleanSupplier;
  * A TCP relay on loopback, through which one peer dials another. While a direction is cut, nothing passes that way, not
  * even a close, so the peers meet the same silence as in a real partition.
  */
-final class Line implements AutoCloseable {
+public final class Line implements AutoCloseable {
     private static final int LOOK_EVERY_MS = 10;
 
     private final ServerSocket listener;
+    private final String targetHost;
     private final int targetPort;
     private final BooleanSupplier cutOutward;
     private final BooleanSupplier cutBack;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
-    Line(int targetPort, BooleanSupplier cutOutward, BooleanSupplier cutBack) throws IOException {
+    public Line(String targetHost, int targetPort, BooleanSupplier cutOutward, BooleanSupplier cutBack)
+            throws IOException {
         this.listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        this.targetHost = targetHost;
         this.targetPort = targetPort;
         this.cutOutward = cutOutward;
         this.cutBack = cutBack;
         Thread.startVirtualThread(this::accept);
     }
 
-    int port() {
+    public int port() {
         return listener.getLocalPort();
     }
 
@@ -55,7 +58,7 @@ final class Line implements AutoCloseable {
     private void relay(Socket caller) {
         sockets.add(caller);
         try (caller;
-                Socket target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+                Socket target = new Socket(targetHost, targetPort)) {
             Thread.startVirtualThread(() -> pump(target, caller, cutBack));
             pump(caller, target, cutOutward);
         } catch (IOException _) {

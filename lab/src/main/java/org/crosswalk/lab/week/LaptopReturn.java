@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The laptop makes a backlog offline, while other campuses correct some of the same grades, and returns under load. */
+/** The laptop makes a backlog behind a partition, while other campuses correct some of the same grades, and returns under load. */
 final class LaptopReturn implements Trouble {
     private static final long AWAY_SECONDS = Duration.ofDays(3).toSeconds();
     private static final int EDITS_UNANSWERED = 2000;
@@ -17,19 +17,21 @@ final class LaptopReturn implements Trouble {
     private final int transactionSize;
     private final Campus laptop;
     private final Lane backlog = new Lane();
+    private final Partition partition;
     private int conflicts;
     private long returnNanos;
 
-    LaptopReturn(Stage stage, int edits, int transactionSize) {
+    LaptopReturn(Stage stage, int edits, int transactionSize) throws IOException, InterruptedException {
         this.stage = stage;
         this.edits = edits;
         this.transactionSize = transactionSize;
         laptop = stage.registers().consortium.laptop();
+        partition = new Partition(stage, laptop, stage.registers().consortium.campus(Consortium.LARGEST));
     }
 
     @Override
     public void prepare() throws IOException {
-        stage.peers().at(laptop.index()).setOffline(true);
+        partition.setCut(true);
         stage.closed().set(laptop.index());
         List<List<Transaction>> rivals = rivals();
         conflicts = rivals.size();
@@ -84,12 +86,12 @@ final class LaptopReturn implements Trouble {
                 .forEach(CompletableFuture::join);
     }
 
-    /** The laptop is back before any live edit is made, since one that had to wait for it could not be timed. */
+    /** The partition ends as the load starts. Nobody tells the laptop, and the time until it finds out counts. */
     @Override
-    public void at(int second) throws IOException {
+    public void at(int second) {
         if (second == 0) {
             returnNanos = System.nanoTime();
-            stage.peers().at(laptop.index()).setOffline(false);
+            partition.setCut(false);
         }
     }
 
@@ -99,7 +101,7 @@ final class LaptopReturn implements Trouble {
     }
 
     @Override
-    public void finish(Tracker.Verdict verdict, Lane live) {
+    public void finish(Tracker.Verdict verdict, Lane live) throws IOException, InterruptedException {
         String absorbed = busy()
                 ? "not absorbed"
                 : "absorbed in " + Report.decimal((backlog.lastEndNanos - returnNanos) / 1e9) + " s";
@@ -113,5 +115,6 @@ final class LaptopReturn implements Trouble {
                                         Report.count(conflicts),
                                         absorbed));
         stage.report().figure("live edits through its campus", live.shownOnLaptopRoute.summary());
+        partition.remove();
     }
 }

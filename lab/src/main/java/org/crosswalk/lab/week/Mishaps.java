@@ -67,7 +67,7 @@ final class Mishaps implements Trouble {
                 Patience.await(
                         campus.name() + " has nothing on one disk only",
                         () -> client.status().onOneDisk() == 0);
-                kill(campus);
+                stage.site().kill(campus);
                 Folders.delete(stage.site().data().resolve(campus.name()));
                 stage.site().up();
                 Patience.await(
@@ -75,7 +75,7 @@ final class Mishaps implements Trouble {
                         () -> client.status().state().equals("ready"));
             }
             case KILL -> {
-                kill(campus);
+                stage.site().kill(campus);
                 Thread.sleep(length);
                 stage.site().up();
             }
@@ -90,13 +90,6 @@ final class Mishaps implements Trouble {
                 client.setOffline(false);
             }
         }
-    }
-
-    private void kill(Campus campus) throws IOException {
-        ProcessHandle process = process(campus);
-        process.destroyForcibly();
-        Patience.await(
-                campus.name() + " is dead", () -> process.info().command().isEmpty());
     }
 
     private ProcessHandle process(Campus campus) throws IOException {

@@ -13,6 +13,10 @@ record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort) 
     }
 
     String link(Campus campus) {
-        return host(campus) + ":" + (firstPort + peers + campus.index());
+        return host(campus) + ":" + linkPort(campus);
+    }
+
+    int linkPort(Campus campus) {
+        return firstPort + peers + campus.index();
     }
 }

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,7 @@ final class RunOptions {
             description = "Record every step and some reads, and check that none is split or breaks a constraint.")
     boolean audit;
 
-    List<Trouble> troubles(Trouble.Stage stage) {
+    List<Trouble> troubles(Trouble.Stage stage) throws IOException, InterruptedException {
         List<Trouble> troubles = new ArrayList<>();
         if (resolvedCells > 0) {
             troubles.add(new Resolution(stage, resolvedCells));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.crosswalk.lab.process.Patience;
 
 /** The benchmark's folder, and the product's command line as it is used on that folder. */
 record Site(Path folder, Path launcher) {
@@ -27,6 +28,20 @@ record Site(Path folder, Path launcher) {
 
     void up() throws IOException, InterruptedException {
         crosswalk("up", network().toString(), "--data", data().toString());
+    }
+
+    /** Starts one peer from another copy of the network's folder. */
+    void up(Path copy, Campus campus) throws IOException, InterruptedException {
+        crosswalk("up", copy.toString(), "--data", data().toString(), "--only", campus.name());
+    }
+
+    /** The peer is dead when this returns, if it ran on this machine. */
+    void kill(Campus campus) throws IOException {
+        process(campus).ifPresent(process -> {
+            process.destroyForcibly();
+            Patience.await(
+                    campus.name() + " is dead", () -> process.info().command().isEmpty());
+        });
     }
 
     void down() throws IOException, InterruptedException {
