@@ -395,7 +395,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of NETWORK/secrets/PEER/token or read-token.}
+    token: {type: http, scheme: bearer, description: "The content of NETWORK/secrets/PEER/token or read-token, or a person's token."}
   responses:
     Error:
       description: The statuses and codes are listed in api.md.
@@ -524,6 +524,7 @@ components:
       properties:
         peer: {type: string}
         may_write: {type: boolean, description: Whether the token of this request may commit edits.}
+        user: {type: string, description: The person whose token it is.}
         deletes_accepted_by: {$ref: "#/components/schemas/Names"}
         tables:
           type: array
@@ -533,6 +534,7 @@ components:
             properties:
               name: {type: string}
               key: {$ref: "#/components/schemas/Names"}
+              may_write: {type: boolean, description: Only for a person. Whether she may write any of it.}
               uniques: {type: array, items: {$ref: "#/components/schemas/Names"}}
               foreign_keys:
                 type: array

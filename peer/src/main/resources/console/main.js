@@ -25,7 +25,7 @@ function signIn(message) {
   document.body.replaceChildren(html('div', {class: 'sign-in'},
     html('h1', {}, `Sign in to ${PEER}`),
     tokenForm({}, '', `${PEER}’s token`, start,
-      note(`It is in the network’s folder, as secrets/${PEER}/token. The one in read-token lets you look but not edit.`),
+      note(`Use your own, if you were given one. The peer’s is in the network’s folder, as secrets/${PEER}/token. The one in read-token lets you look but not edit.`),
       message && problem(message),
       html('button', {class: 'primary'}, 'Sign in'))));
   document.querySelector('input').focus();
@@ -76,7 +76,7 @@ function run(network) {
       ...network.tables.map(table => html('a', {href: tableLink(table.name)}, table.name)),
       html('h2', {}, 'Exchange'),
       html('a', {href: '#holds'}, 'Holds', held),
-      html('a', {href: '#conflicts'}, 'Conflicts'),
+      ...network.user ? [] : [html('a', {href: '#conflicts'}, 'Conflicts')],
       html('a', {href: '#network'}, 'Network'),
       button('Sign out', signOut));
     open();

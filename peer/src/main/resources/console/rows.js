@@ -27,7 +27,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
       refresh();
     };
     announce(note(`${left.row ? 'Saved' : 'Deleted'} as ${transaction}: ${name} `, showCells(left.key), '.', generated && madeFor(generated[0])),
-      !isFinal && undoButton({transaction}, left, undone));
+      !isFinal && !network.user && undoButton({transaction}, left, undone));
     refresh();
   }
 
@@ -61,7 +61,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
       ...table.columns.map(column => cell(table, column, row[column.name], sources(column.name))),
       html('td', {class: 'actions'},
         html('a', {href: whyLink(name, key)}, 'Why?'),
-        network.may_write && button('Edit', () => edit(row), {'data-row': JSON.stringify(key)})),
+        (table.may_write ?? network.may_write) && button('Edit', () => edit(row), {'data-row': JSON.stringify(key)})),
     ];
   }
 
@@ -95,7 +95,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
   }
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
-    network.may_write && button('Add a row', () => edit(null), {class: 'primary'}));
+    (table.may_write ?? network.may_write) && button('Add a row', () => edit(null), {class: 'primary'}));
   return {head, load};
 }
 

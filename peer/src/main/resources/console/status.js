@@ -8,13 +8,13 @@ const JUST_BACK_MS = 30_000;
 /** Long enough to read why the switch did not move. */
 const REFUSAL_MS = 6000;
 
-export function statusBar({peer, may_write: mayWrite}) {
+export function statusBar({peer, user, may_write: mayWrite}) {
   const summary = html('span', {class: 'summary', role: 'status'});
   const refusal = html('span', {class: 'refusal', role: 'alert'});
   const progress = html('progress', {hidden: true, 'aria-label': 'Catching up'});
   const toggle = html('input', {type: 'checkbox', role: 'switch', onchange: setOffline});
   const element = html('header', {}, html('strong', {}, peer), summary, progress, refusal,
-    mayWrite ? html('label', {class: 'mode'}, toggle, 'Work offline') : html('span', {class: 'mode'}, 'Read-only'));
+    mayWrite && !user ? html('label', {class: 'mode'}, toggle, 'Work offline') : html('span', {class: 'mode'}, user ?? 'Read-only'));
   let mostBehind = 0;
   let isReturning = false;
   let switchedAt = 0;

@@ -22,7 +22,7 @@ export function summarise(status, isReturning) {
     status.on_one_disk > 0 && `${count(status.on_one_disk, 'transaction')} on this disk alone`,
     status.held > 0 && `${count(status.held, 'transaction')} held`,
     status.collisions.count > 0 && `${count(status.collisions.count, 'row')} entered twice with different values, see Conflicts`,
-    status.orphans.count > 0 && `${count(status.orphans.count, 'edit')} found no row, such as in ${status.orphans.rows[0]}; see Conflicts`,
+    status.orphans.count > 0 && `${count(status.orphans.count, 'edit')} found no row${status.orphans.rows.length ? `, such as in ${status.orphans.rows[0]}` : ''}; see Conflicts`,
     status.changing && 'following a change of the network',
     behind.length > 0 && `${list(behind)} ${behind.length > 1 ? 'have' : 'has'} an older definition`,
     status.ahead.length > 0 && `${list(status.ahead)} ${status.ahead.length > 1 ? 'have' : 'has'} a newer definition`,

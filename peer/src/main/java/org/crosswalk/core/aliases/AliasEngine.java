@@ -72,7 +72,7 @@ public final class AliasEngine extends ForwardingEngine {
                 new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells));
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table, aliases.meant(key));
-            case Edit.Arrival _ -> edit;
+            case Edit.Arrival _, Edit.Author _ -> edit;
         };
     }
 

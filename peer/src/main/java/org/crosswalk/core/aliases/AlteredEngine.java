@@ -80,6 +80,7 @@ public final class AlteredEngine extends ForwardingEngine {
                 new Edit.Expect(table.stored(), key, cells == null ? null : stored(table, cells));
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table == null ? null : table.stored(), key);
+            case Edit.Author(var rights) -> new Edit.Author(rights.stored());
             case Edit.Arrival _ -> edit;
         };
     }

@@ -39,6 +39,7 @@ public final class EditRunner {
     private final Map<Value, Value> fills = new HashMap<>();
     private final List<Runnable> restrictions = new ArrayList<>();
     private boolean actsOnlyOnExpected;
+    private Permission permission = new Permission(null);
 
     EditRunner(Plan plan, Constraints constraints, Tables shown, Tables all) {
         this.plan = plan;
@@ -46,6 +47,10 @@ public final class EditRunner {
         this.shown = shown;
         this.all = all;
         drafts = new Drafts(constraints, shown);
+    }
+
+    void limitTo(Permission limits) {
+        permission = limits;
     }
 
     public void run(Edit.OfRow edit) {
@@ -117,7 +122,10 @@ public final class EditRunner {
         return constraints.of(rel).key();
     }
 
-    private static Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
+    private Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
+        if (draft == null) {
+            permission.toKnowOfAbsence(rel, key);
+        }
         Editor.require(
                 draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
         requireNonNull(draft).isNamed = true;
@@ -163,6 +171,7 @@ public final class EditRunner {
             drafts.open(held);
         }
         if (find(rel, key) instanceof Draft draft) {
+            permission.toUpdate(rel, draft.values, draft.values, cells.keySet());
             Image unhidden = all.row(rel, key);
             cells.forEach((column, value) ->
                     draft.repeated.set(column, rel.keyPlace[column] < 0 && !rel.isName(column) && value.isReal()));
@@ -177,6 +186,7 @@ public final class EditRunner {
 
     private void insert(Rel rel, Map<Integer, Value> cells) {
         Value[] values = widen(rel, cells);
+        permission.toInsert(rel, values, cells.keySet());
         requireFree(rel, values, null);
         pinChildren(rel, values);
         cells.keySet().forEach(drafts.add(rel, values).typed::set);
@@ -193,6 +203,9 @@ public final class EditRunner {
 
     private void requireFree(Rel rel, Value[] values, @Nullable Draft but) {
         Draft other = find(rel, pick(values, rel.key));
+        if (other != null) {
+            permission.toKnowOf(rel, other.values);
+        }
         Editor.require(
                 other == null || other == but,
                 "duplicate_key",
@@ -221,6 +234,7 @@ public final class EditRunner {
                 draft.spelled[column] = value;
             }
         });
+        permission.toUpdate(draft.rel, draft.values, values, cells.keySet());
         requireFree(draft.rel, values, draft);
         if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
             pinChildren(draft.rel, values);
@@ -244,6 +258,9 @@ public final class EditRunner {
     /** Gives a row these values, or with null deletes it, and acts on its children. */
     private void change(Draft parent, Value @Nullable [] values) {
         Value[] old = parent.values;
+        if (values == null) {
+            permission.toWriteAllOf(parent.rel, old);
+        }
         parent.isDeleted = values == null;
         drafts.set(parent, values == null ? old : values);
         for (Reference reference : constraints.of(parent.rel).children()) {
@@ -279,6 +296,7 @@ public final class EditRunner {
             IntStream.range(0, columns.length)
                     .forEach(i -> values[columns[i]] =
                             parent.values[reference.parent().columns()[i]]);
+            permission.toUpdate(child.rel, child.values, values, Set.of());
             change(child, values);
         } else if (action == Table.Action.RESTRICT || (action == Table.Action.NO_ACTION && !spelled.equals(old))) {
             restrictions.add(() -> Editor.require(

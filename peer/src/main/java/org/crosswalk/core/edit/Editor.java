@@ -20,6 +20,8 @@ import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class Editor implements VisibleRows {
 
     private final EditRunner sheet;
 
+    private Permission permission = new Permission(null);
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -65,7 +68,17 @@ public final class Editor implements VisibleRows {
         return sheet.find(plan.rel(table.name()), key) instanceof Draft draft ? List.of(draft.values) : null;
     }
 
+    /** Holds the edits that follow to a person's rights, and returns the rows as she sees them. */
+    public VisibleRows limitTo(Rights rights) {
+        permission = new Permission(rights);
+        sheet.limitTo(permission);
+        return (table, key) -> rights.of(table).masked(get(table, key));
+    }
+
     public void run(Edit typed) {
+        if (permission.rights() != null && !(typed instanceof Edit.OfRow)) {
+            throw new ForbiddenException("undo; enter the earlier value again");
+        }
         require(
                 undo == null && (typed instanceof Edit.OfRow || !hasRun),
                 "cannot_undo",
@@ -86,7 +99,7 @@ public final class Editor implements VisibleRows {
         sheet.requireExpected(expects);
         sheet.finish();
         events = new OwnEvents(plan, rows, visibility, constraints, stamp);
-        events.log(sheet.drafts());
+        events.log(sheet.drafts(), permission);
         return events.changes();
     }
 

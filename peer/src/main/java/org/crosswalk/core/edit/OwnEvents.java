@@ -58,9 +58,13 @@ final class OwnEvents {
         return typedKeys.get(change.edit);
     }
 
-    void log(List<Draft> drafts) {
+    void log(List<Draft> drafts, Permission permission) {
         Mergers mergers = new Mergers(plan, shown, drafts);
-        drafts.forEach(draft -> log(draft, mergers.of(draft)));
+        for (Draft draft : drafts) {
+            List<Image> met = mergers.of(draft);
+            met.forEach(row -> permission.toWriteAllOf(draft.rel, row.values()));
+            log(draft, met);
+        }
     }
 
     /** {@code met} are the rows that it becomes one with. */

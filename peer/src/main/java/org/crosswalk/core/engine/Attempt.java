@@ -15,7 +15,10 @@ import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.request.IdMaker;
 import org.crosswalk.core.request.Intake;
+import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +45,9 @@ final class Attempt {
     /** Returns null if it is to be committed. */
     Outcome.@Nullable Refused run(
             Submission submission, IdMaker ids, Function<PendingWrite, Outcome.@Nullable Refused> constraints) {
-        Intake intake = Intake.of(submission.id(), submission.edits(), editor, editor, ids, replay.rows.batch);
+        VisibleRows seen =
+                Intake.rightsIn(submission.edits()) instanceof Rights rights ? editor.limitTo(rights) : editor;
+        Intake intake = Intake.of(submission.id(), submission.edits(), seen, seen, ids, replay.rows.batch);
         if (!(intake instanceof Intake.Accepted accepted)) {
             return ((Intake.Refused) intake).refusal();
         }
@@ -52,6 +57,8 @@ final class Attempt {
             changes = editor.changes(stamp, accepted.expects());
         } catch (Editor.Refusal refusal) {
             return refusal.outcome;
+        } catch (ForbiddenException e) {
+            return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
         hasApplied = true;
         result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));

@@ -16,6 +16,7 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,11 @@ final class PictureCommits {
 
     /** @param coreClock its stamp is to be later */
     Outcome commit(@Nullable String id, List<Edit> edits, long coreClock, long wallMs) {
+        if (Intake.rightsIn(edits) != null) {
+            return new Outcome.Refused(
+                    ForbiddenException.CODE,
+                    peer.name() + " is being upgraded. Until that has ended, only its own token may edit");
+        }
         if (edits.stream().anyMatch(Edit.Undo.class::isInstance)) {
             return new Outcome.Refused(
                     "cannot_undo",

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.rights.Rights;
 import org.jspecify.annotations.Nullable;
 
 /** What becomes of a request that is not a repeat. Nothing may change the rows between this and the run of its edits. */
@@ -31,7 +32,7 @@ public sealed interface Intake {
         }
 
         private static boolean isChange(Edit edit) {
-            return !(edit instanceof Edit.Expect || edit instanceof Edit.Arrival);
+            return edit instanceof Edit.OfRow || edit instanceof Edit.Undo;
         }
 
         public List<Edit.Expect> expects() {
@@ -62,6 +63,16 @@ public sealed interface Intake {
             }
             return memo;
         }
+    }
+
+    /** Null unless the request is a person's. */
+    static @Nullable Rights rightsIn(List<Edit> edits) {
+        for (Edit edit : edits.reversed()) {
+            if (edit instanceof Edit.Author(Rights rights)) {
+                return rights;
+            }
+        }
+        return null;
     }
 
     static Intake of(

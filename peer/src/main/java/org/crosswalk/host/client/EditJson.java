@@ -51,6 +51,7 @@ public final class EditJson {
                     ValueJson.writeCells(out, "row", table, cells);
                 }
             }
+            case Edit.Author _ -> throw new IllegalArgumentException("only a peer tells whose a request is");
             case Edit.Arrival _ -> throw new IllegalArgumentException("only a peer tells when a request arrived");
             case Edit.Undo(var transaction, var table, var key) -> {
                 out.writeStringField("op", "undo");

@@ -25,6 +25,8 @@ public final class Keyring {
     /** What a token allows. */
     public enum Access {
         NONE,
+        /** Only what her rights say. */
+        PERSON,
         READ,
         WRITE
     }
@@ -38,12 +40,14 @@ public final class Keyring {
     private static final List<String> REPLACEABLE = List.of(
             Credentials.TOKEN,
             Credentials.READ_TOKEN,
+            People.FILE,
             Credentials.TLS_KEY,
             Credentials.TLS_CERTIFICATE,
             Credentials.REVOKED,
             Credentials.ROSTER);
 
     private final Credentials credentials;
+    private final People people;
     private final X509Certificate authority;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final TokenKeys tokenKeys = new TokenKeys();
@@ -57,6 +61,7 @@ public final class Keyring {
 
     public Keyring(Credentials credentials) throws IOException {
         this.credentials = credentials;
+        people = new People(credentials);
         authority = credentials.authority();
         readAt = changedAt();
         readFiles();
@@ -141,7 +146,15 @@ public final class Keyring {
         if (matches(token, now.write())) {
             return Access.WRITE;
         }
-        return matches(token, now.read()) ? Access.READ : Access.NONE;
+        if (matches(token, now.read())) {
+            return Access.READ;
+        }
+        return person(token) == null ? Access.NONE : Access.PERSON;
+    }
+
+    /** Null unless it is a person's token. */
+    public People.@Nullable Person person(String token) {
+        return isReplaced ? null : people.holderOf(token);
     }
 
     public SSLEngine newTlsEngine(boolean asClient) {

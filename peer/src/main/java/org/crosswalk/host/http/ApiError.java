@@ -15,6 +15,7 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.MalformedException;
 import org.crosswalk.host.rocks.StoreException;
 import org.crosswalk.host.sql.QueryException;
+import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.value.ValueException;
 
 /** An error as a client sees it. */
@@ -70,6 +71,7 @@ final class ApiError extends RuntimeException {
         return switch (problem) {
             case ApiError error -> error;
             case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+            case ForbiddenException _ -> new ApiError(403, ForbiddenException.CODE, message);
             case MalformedException _ -> malformed(message);
             case StreamConstraintsException limit -> tooLarge(limit.getOriginalMessage());
             case JsonProcessingException json -> malformed("the request is not valid JSON: " + describe(json));

@@ -12,8 +12,13 @@ import org.crosswalk.host.credentials.Keyring;
  *
  * @param path if it ends in {@code *}, it stands for every path that starts so
  * @param needs the least that the request's token must allow
+ * @param heedsRights whether a person's token may use it all the same; only {@link PeopleRoutes} sets it
  */
-record ApiRoute(String method, String path, Keyring.Access needs, Endpoint endpoint) {
+record ApiRoute(String method, String path, Keyring.Access needs, boolean heedsRights, Endpoint endpoint) {
+    ApiRoute(String method, String path, Keyring.Access needs, Endpoint endpoint) {
+        this(method, path, needs, false, endpoint);
+    }
+
     /** It is called on the event loop, so it must not block. Whatever it throws becomes an {@link ApiError}. */
     interface Endpoint {
         CompletableFuture<? extends Reply> answer(Request request) throws IOException;

@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.StepPublisher;
 import org.crosswalk.host.json.Json;
@@ -41,7 +40,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     private static final int MAX_STEPS_A_FETCH = 256;
 
     private final Instance instance;
-    private final Set<String> tables;
+    private final ChangeFilter filter;
     private final Channel channel;
     private final boolean isEventSource;
     private long lastSent;
@@ -52,12 +51,12 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     /** The event of the next step, while that is sent in parts. */
     private @Nullable EventInParts unfinished;
 
-    private ChangeStream(Channel channel, Instance instance, long after, Set<String> tables, boolean isEventSource) {
+    private ChangeStream(Channel channel, Instance instance, long after, ChangeFilter filter, boolean isEventSource) {
         this.isEventSource = isEventSource;
         this.channel = channel;
         this.instance = instance;
         this.lastSent = after;
-        this.tables = tables;
+        this.filter = filter;
     }
 
     static String eventId(Instance instance, long step) {
@@ -65,14 +64,14 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     }
 
     /** The stream of the steps after this one. */
-    static Reply reply(Request request, Instance instance, long after, Set<String> tables) {
+    static Reply reply(Request request, Instance instance, long after, ChangeFilter filter) {
         // The HTML standard has an EventSource fetch in the cache mode "no-store", which adds the pragma.
         boolean isEventSource = request.headers().containsValue(HttpHeaderNames.ACCEPT, TYPE, true)
                 && request.headers().containsValue(HttpHeaderNames.PRAGMA, HttpHeaderValues.NO_CACHE, true);
         return new Reply.Stream(
                 TYPE,
                 Map.of("Last-Event-ID", eventId(instance, after)),
-                channel -> new ChangeStream(channel, instance, after, tables, isEventSource).start());
+                channel -> new ChangeStream(channel, instance, after, filter, isEventSource).start());
     }
 
     private void start() {
@@ -107,7 +106,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
                 continue;
             }
             if (step.isInParts()) {
-                unfinished = new EventInParts(this::isWanted);
+                unfinished = new EventInParts(filter);
             } else {
                 write(step);
                 lastSent = step.number();
@@ -121,15 +120,11 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
 
     private void write(Step step) {
         List<Step.Change> changes =
-                step.changes().stream().filter(this::isWanted).toList();
+                step.changes().stream().filter(filter::wants).map(filter::send).toList();
         if (!changes.isEmpty()) {
             byte[] data = Json.bytes(out -> ReportsInJson.event(out, step.transactions(), changes));
             write(step.number(), Unpooled.wrappedBuffer(DATA, data));
         }
-    }
-
-    private boolean isWanted(Step.Change change) {
-        return tables.contains(change.table().name());
     }
 
     private void flush() {
@@ -137,6 +132,9 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
             write(lastSent, isEventSource ? Unpooled.wrappedBuffer(EMPTY_EVENT) : Unpooled.EMPTY_BUFFER);
         }
         channel.flush();
+        if (filter.isOverfull()) {
+            var _ = channel.close();
+        }
     }
 
     private void write(long step, ByteBuf fields) {

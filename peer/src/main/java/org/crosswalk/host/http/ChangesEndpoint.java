@@ -9,11 +9,16 @@ import java.util.stream.Stream;
 import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.UnavailableException;
+import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
 
 /** {@code GET /v1/changes}: decides where a client's stream starts. */
-record ChangesEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint {
+record ChangesEndpoint(Peer peer, Keeper keeper, Workers keyReader) implements ApiRoute.Endpoint {
     private static final Pattern EVENT_ID = Pattern.compile("[0-9a-f]{1,16}-([0-9]{1,18})");
+
+    ChangesEndpoint(Peer peer, Keeper keeper) {
+        this(peer, keeper, new Workers("stream-keys", 1));
+    }
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
@@ -22,7 +27,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint {
         Set<String> tables = names == null
                 ? peer.tables().keySet()
                 : Stream.of(names.split(",", -1))
-                        .map(name -> JsonRowReader.table(peer, name).name())
+                        .map(name -> request.readableTable(peer, name).name())
                         .collect(Collectors.toSet());
         Instance instance = Readiness.instance(keeper);
         UnavailableException failure = keeper.failure();
@@ -32,19 +37,29 @@ record ChangesEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint {
         if (request.isHead()) {
             return CompletableFuture.completedFuture(Reply.Stream.empty(ChangeStream.TYPE));
         }
+        ChangeFilter filter = new ChangeFilter(tables, request.rights());
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
-            return CompletableFuture.completedFuture(
-                    ChangeStream.reply(request, instance, instance.steps().last(), tables));
+            long now = instance.steps().last();
+            return prepare(filter, instance).thenApply(_ -> ChangeStream.reply(request, instance, now, filter));
         }
         Matcher id = EVENT_ID.matcher(lastId);
         long after = id.matches() ? Long.parseLong(id.group(1)) : -1;
         if (after < 0 || !lastId.equals(ChangeStream.eventId(instance, after))) {
             throw gone();
         }
-        return instance.read(engine -> after == engine.lastStep()
-                        || (after < engine.lastStep() && engine.steps(after, 1).isPresent()))
-                .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, tables) : gone().reply());
+        return prepare(filter, instance)
+                .thenCompose(_ -> instance.read(engine -> after == engine.lastStep()
+                        || (after < engine.lastStep()
+                                && !filter.needsKeys()
+                                && engine.steps(after, 1).isPresent())))
+                .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, filter) : gone().reply());
+    }
+
+    private CompletableFuture<ChangeFilter> prepare(ChangeFilter filter, Instance instance) {
+        return filter.needsKeys()
+                ? keyReader.run(() -> SqlTables.retrying(() -> filter.readKeys(instance.tables())))
+                : CompletableFuture.completedFuture(filter);
     }
 
     private static ApiError gone() {

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.MalformedException;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ record CommitBody(
         @Nullable String id, List<Edit> edits, @Nullable ApiError refusal) {
     static final int MAX_EDITS = RemoteTables.MAX_EDITS;
     static final int MAX_ID_CHARS = 1000;
+    private static final String ID_SEPARATOR = "\u001f";
 
     static CommitBody read(byte[] body, Peer peer) throws IOException {
         String id = null;
@@ -52,6 +55,22 @@ record CommitBody(
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
         return new CommitBody(id, edits, refusal.get());
+    }
+
+    /** The same as a person's request. Her ids are her own, so that she can neither get the answer to another's request nor use up its id. */
+    CommitBody by(Rights rights) {
+        for (Edit edit : edits) {
+            if (edit instanceof Edit.Expect expect) {
+                rights.requireReadable(
+                        expect.table(),
+                        expect.cells() == null ? List.of() : expect.cells().keySet());
+            }
+        }
+        return new CommitBody(
+                id == null ? null : ID_SEPARATOR + rights.user() + ID_SEPARATOR + id,
+                Stream.concat(edits.stream(), Stream.of(new Edit.Author(rights)))
+                        .toList(),
+                refusal);
     }
 
     private static String id(JsonParser in) throws IOException {

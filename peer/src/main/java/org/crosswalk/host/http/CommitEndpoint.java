@@ -15,6 +15,8 @@ import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 
 /** {@code POST /v1/transactions}. */
@@ -34,14 +36,23 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) throws IOException {
         return request.body().length <= SMALL_BYTES
-                ? commit(CommitBody.read(request.body(), peer))
-                : readers.run(() -> CommitBody.read(request.body(), peer)).thenCompose(this::commit);
+                ? commit(read(request), request)
+                : readers.run(() -> read(request)).thenCompose(transaction -> commit(transaction, request));
     }
 
-    private CompletableFuture<Reply> commit(CommitBody transaction) {
+    private CommitBody read(Request request) throws IOException {
+        CommitBody body = CommitBody.read(request.body(), peer);
+        return request.rights() instanceof Rights rights ? body.by(rights) : body;
+    }
+
+    private CompletableFuture<Reply> commit(CommitBody transaction, Request request) {
         long startNs = System.nanoTime();
-        int edits = transaction.edits().size();
-        return outcome(transaction).thenApply(outcome -> switch (outcome) {
+        boolean isPersons = request.rights() != null;
+        int edits = transaction.edits().size() - (isPersons ? 1 : 0);
+        return outcome(transaction).thenApply(outcome -> switch (isPersons ? Redaction.outcome(outcome) : outcome) {
+            case Outcome.Refused refused
+            when refused.code().equals(ForbiddenException.CODE) ->
+                new ApiError(403, refused.code(), refused.message()).reply();
             case Outcome.Refused refused
             when refused.code().equals(Outcome.Refused.TOO_LARGE) ->
                 ApiError.tooLarge(refused.message()).reply();

@@ -5,7 +5,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.Predicate;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Step;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +19,14 @@ final class EventInParts {
         DONE
     }
 
-    private final Predicate<Step.Change> isWanted;
+    private final ChangeFilter filter;
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final JsonGenerator out;
     private State state = State.SEARCHING;
     private byte @Nullable [] place;
 
-    EventInParts(Predicate<Step.Change> isWanted) {
-        this.isWanted = isWanted;
+    EventInParts(ChangeFilter filter) {
+        this.filter = filter;
         try {
             out = Json.FACTORY.createGenerator(bytes);
         } catch (IOException e) {
@@ -46,7 +45,7 @@ final class EventInParts {
 
     /** Returns what there is to send of that part, which may be nothing. */
     byte[] take(Step.Part part) {
-        List<Step.Change> wanted = part.changes().stream().filter(isWanted).toList();
+        List<Step.Change> wanted = part.changes().stream().filter(filter::wants).toList();
         place = part.next();
         try {
             if (state != State.SEARCHING) {
@@ -78,7 +77,7 @@ final class EventInParts {
             state = State.CHANGES;
         }
         for (Step.Change change : changes) {
-            ReportsInJson.change(out, change);
+            ReportsInJson.change(out, filter.send(change));
         }
         if (place == null) {
             out.writeEndArray();

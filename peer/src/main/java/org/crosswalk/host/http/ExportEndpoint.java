@@ -22,7 +22,9 @@ import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/export}. The table is first written to a file, so that a slow client keeps no snapshot open. */
 final class ExportEndpoint implements ApiRoute.Endpoint {
@@ -43,26 +45,27 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) {
         request.allowParameters("table");
-        Table table = JsonRowReader.table(peer, request.requiredParameter("table"));
+        Table table = request.readableTable(peer, request.requiredParameter("table"));
         if (request.isHead()) {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
         }
         if (!files.tryAcquire()) {
             throw ApiError.overloaded();
         }
-        return worker.run(() -> SqlTables.retrying(() -> write(table))).whenComplete((_, problem) -> {
-            if (problem != null) {
-                files.release();
-            }
-        });
+        return worker.run(() -> SqlTables.retrying(() -> write(table, request.rights())))
+                .whenComplete((_, problem) -> {
+                    if (problem != null) {
+                        files.release();
+                    }
+                });
     }
 
-    private Reply write(Table table) throws IOException {
+    private Reply write(Table table, @Nullable Rights rights) throws IOException {
         SqlTables tables = Readiness.instance(keeper).tables();
         FileChannel file = tables.temporaryFile();
         try {
             Csv csv = new Csv(new BufferedWriter(Channels.newWriter(file, UTF_8), CHUNK_BYTES));
-            tables.scan(table, csv);
+            tables.scan(table, rights, csv);
             ChunkedNioFile chunks = new ChunkedNioFile(file, 0, file.size(), CHUNK_BYTES);
             // The length is sent where chunks are not, so that any client notices a cut.
             Map<String, String> headers =

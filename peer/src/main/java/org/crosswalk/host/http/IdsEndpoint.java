@@ -14,6 +14,8 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 
 /** {@code POST /v1/ids}: ids for rows that others in the same transaction are to refer to. */
@@ -24,7 +26,12 @@ record IdsEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) throws IOException {
-        return reserve(read(request.body()))
+        Order order = read(request.body());
+        if (request.rights() instanceof Rights rights
+                && !rights.of(order.table()).writes(order.column())) {
+            throw new ForbiddenException("write " + JsonRowReader.name(order.table(), order.column()));
+        }
+        return reserve(order)
                 .thenApply(ids -> Reply.json(200, out -> {
                     out.writeStartObject();
                     out.writeArrayFieldStart("ids");

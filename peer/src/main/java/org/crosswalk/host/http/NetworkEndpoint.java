@@ -15,20 +15,29 @@ import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.rights.TableRights;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/network}: this peer's tables, the graph of the mappings, and what the caller's token allows. */
 record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements ApiRoute.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) {
         request.allowParameters();
-        boolean mayWrite = Router.access(keyring, request.headers()) == Keyring.Access.WRITE;
-        return CompletableFuture.completedFuture(Reply.json(200, out -> write(out, mayWrite)));
+        Rights rights = request.rights();
+        boolean mayWrite = rights == null
+                ? Router.access(keyring, request.headers()) == Keyring.Access.WRITE
+                : rights.tables().values().stream().anyMatch(TableRights::writesAny);
+        return CompletableFuture.completedFuture(Reply.json(200, out -> write(out, mayWrite, rights)));
     }
 
-    private void write(JsonGenerator out, boolean mayWrite) throws IOException {
+    private void write(JsonGenerator out, boolean mayWrite, @Nullable Rights rights) throws IOException {
         out.writeStartObject();
         out.writeStringField("peer", peer.name());
         out.writeBooleanField("may_write", mayWrite);
+        if (rights != null) {
+            out.writeStringField("user", rights.user());
+        }
         Json.writeStrings(
                 out,
                 "deletes_accepted_by",
@@ -38,7 +47,9 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
                         .toList());
         out.writeArrayFieldStart("tables");
         for (Table table : peer.tables().values()) {
-            table(out, table);
+            if (reads(rights, table, table.key())) {
+                table(out, table, rights);
+            }
         }
         out.writeEndArray();
         Json.writeStrings(out, "peers", List.copyOf(network.peers().keySet()));
@@ -66,22 +77,30 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
                 .anyMatch(rules -> rules.acceptDeletes().contains(peer.name()));
     }
 
-    private void table(JsonGenerator out, Table table) throws IOException {
+    private void table(JsonGenerator out, Table table, @Nullable Rights rights) throws IOException {
         out.writeStartObject();
         out.writeStringField("name", table.name());
+        if (rights != null) {
+            out.writeBooleanField("may_write", rights.of(table).writesAny());
+        }
         Json.writeStrings(out, "key", columnNames(table, table.key()));
         out.writeArrayFieldStart("uniques");
         for (List<Integer> unique : table.uniques()) {
-            out.writeArray(columnNames(table, unique).toArray(String[]::new), 0, unique.size());
+            if (reads(rights, table, unique)) {
+                out.writeArray(columnNames(table, unique).toArray(String[]::new), 0, unique.size());
+            }
         }
         out.writeEndArray();
         out.writeArrayFieldStart("foreign_keys");
         for (Table.ForeignKey reference : table.foreignKeys()) {
-            foreignKey(out, table, reference);
+            Table parent = Objects.requireNonNull(peer.tables().get(reference.parent()));
+            if (reads(rights, table, reference.columns()) && reads(rights, parent, reference.parentColumns())) {
+                foreignKey(out, table, parent, reference);
+            }
         }
         out.writeEndArray();
         out.writeArrayFieldStart("columns");
-        for (Table.Column column : table.columns()) {
+        for (Table.Column column : (rights == null ? table : rights.of(table).narrowed()).columns()) {
             out.writeStartObject();
             out.writeStringField("name", column.name());
             out.writeStringField("type", column.type().toString());
@@ -98,8 +117,12 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
         out.writeEndObject();
     }
 
-    private void foreignKey(JsonGenerator out, Table child, Table.ForeignKey reference) throws IOException {
-        Table parent = Objects.requireNonNull(peer.tables().get(reference.parent()));
+    private static boolean reads(@Nullable Rights rights, Table table, List<Integer> columns) {
+        return rights == null || rights.of(table).readable().containsAll(columns);
+    }
+
+    private static void foreignKey(JsonGenerator out, Table child, Table parent, Table.ForeignKey reference)
+            throws IOException {
         out.writeStartObject();
         Json.writeStrings(out, "columns", columnNames(child, reference.columns()));
         out.writeStringField("parent", parent.name());

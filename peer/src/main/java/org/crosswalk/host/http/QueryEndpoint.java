@@ -15,7 +15,9 @@ import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/query}. The answer is built whole before it is sent, because a late statement may still fail. */
 final class QueryEndpoint implements ApiRoute.Endpoint {
@@ -34,11 +36,11 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
     public CompletableFuture<Reply> answer(Request request) {
         return workers.run(() -> {
             Query query = Query.read(request.body(), peer);
-            return SqlTables.retrying(() -> run(query));
+            return SqlTables.retrying(() -> run(query, request.rights()));
         });
     }
 
-    private Reply run(Query query) throws IOException {
+    private Reply run(Query query, @Nullable Rights rights) throws IOException {
         long startNs = System.nanoTime();
         ByteBuf answer = Unpooled.buffer();
         try (JsonGenerator out = Json.FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(answer))) {
@@ -46,7 +48,7 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
             out.writeArrayFieldStart("results");
             Readiness.instance(keeper)
                     .tables()
-                    .query(query.statements(), query.pending(), new JsonResults(out, answer));
+                    .query(query.statements(), query.pending(), rights, new JsonResults(out, answer));
             out.writeEndArray();
             out.writeEndObject();
         }

@@ -89,7 +89,13 @@ final class ReportsInJson {
     }
 
     /** A peer whose engine has {@code failed} reports what it last knew. */
-    static void status(JsonGenerator out, Status status, boolean failed, boolean isBusy, @Nullable String problem)
+    static void status(
+            JsonGenerator out,
+            Status status,
+            boolean failed,
+            boolean isBusy,
+            boolean namesRows,
+            @Nullable String problem)
             throws IOException {
         out.writeStartObject();
         out.writeStringField("peer", status.peer());
@@ -105,8 +111,8 @@ final class ReportsInJson {
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
         out.writeNumberField("placeholders", status.placeholders());
-        listed(out, "collisions", status.collisions());
-        listed(out, "orphans", status.orphans());
+        listed(out, "collisions", status.collisions(), namesRows);
+        listed(out, "orphans", status.orphans(), namesRows);
         Json.writeStrings(out, "stopped", status.stopped());
         out.writeNumberField("on_one_disk", status.onOneDisk());
         Json.writeStrings(out, "lost_with", status.lostWith());
@@ -125,10 +131,11 @@ final class ReportsInJson {
         out.writeEndObject();
     }
 
-    private static void listed(JsonGenerator out, String name, Status.Rows listed) throws IOException {
+    private static void listed(JsonGenerator out, String name, Status.Rows listed, boolean namesRows)
+            throws IOException {
         out.writeObjectFieldStart(name);
         out.writeNumberField("count", listed.count());
-        Json.writeStrings(out, "rows", listed.rows());
+        Json.writeStrings(out, "rows", namesRows ? listed.rows() : List.of());
         out.writeEndObject();
     }
 

@@ -11,11 +11,36 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.host.json.Json;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.jspecify.annotations.Nullable;
 
-/** A request that has arrived whole. */
+/** A request that has arrived whole. It has {@code rights} if its token is a person's. */
 @SuppressWarnings("ArrayRecordComponent")
-record Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, byte[] body) {
+record Request(
+        HttpMethod method,
+        QueryStringDecoder uri,
+        HttpHeaders headers,
+        byte[] body,
+        @Nullable Rights rights) {
+    Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, byte[] body) {
+        this(method, uri, headers, body, null);
+    }
+
+    Request limitedTo(Rights limits) {
+        return new Request(method, uri, headers, body, limits);
+    }
+
+    /** The table of this name, if the token may read any of it. */
+    Table readableTable(Peer peer, String name) {
+        Table table = JsonRowReader.table(peer, name);
+        if (rights != null) {
+            rights.requireReadable(table, List.of());
+        }
+        return table;
+    }
+
     /** Reads a field's value, on whose first token the parser stands. */
     interface FieldReader<T> {
         T read(JsonParser in) throws IOException;
@@ -35,7 +60,7 @@ record Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, b
         } catch (IllegalArgumentException _) {
             throw ApiError.malformed("the body must be URL-encoded, as the parameters of an address are");
         }
-        return new Request(method, form, headers, body);
+        return new Request(method, form, headers, body, rights);
     }
 
     /** A misspelt parameter would otherwise be ignored, and the answer would look right. */

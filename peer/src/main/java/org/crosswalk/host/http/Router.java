@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.credentials.Keyring.Access;
+import org.crosswalk.model.rights.ForbiddenException;
 
 /** Finds a request's route and checks its token, from its head alone. */
 record Router(List<ApiRoute> routes, Keyring keyring) {
@@ -38,6 +39,15 @@ record Router(List<ApiRoute> routes, Keyring keyring) {
                 : "";
     }
 
+    static ApiError unauthorized(Keyring keyring) {
+        return new ApiError(
+                401,
+                "unauthorized",
+                keyring.isReplaced()
+                        ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
+                        : "send this peer's token as 'Authorization: Bearer TOKEN'");
+    }
+
     ApiRoute admit(HttpRequest request, String path) {
         String method = request.method().name();
         Access access = access(keyring, request.headers());
@@ -47,16 +57,15 @@ record Router(List<ApiRoute> routes, Keyring keyring) {
                 found = route;
             }
         }
-        if (found != null && access.compareTo(found.needs()) >= 0) {
+        if (found != null
+                && (access.compareTo(found.needs()) >= 0 || (access == Access.PERSON && found.heedsRights()))) {
             return found;
         }
         if (access == Access.NONE) {
-            throw new ApiError(
-                    401,
-                    "unauthorized",
-                    keyring.isReplaced()
-                            ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
-                            : "send this peer's token as 'Authorization: Bearer TOKEN'");
+            throw unauthorized(keyring);
+        }
+        if (found != null && access == Access.PERSON) {
+            throw ApiError.of(new ForbiddenException("call " + path));
         }
         if (found != null) {
             throw new ApiError(403, "read_only", "this token may only read");

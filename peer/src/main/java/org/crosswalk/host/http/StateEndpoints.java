@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -15,6 +16,7 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.ValueException;
@@ -39,7 +41,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     }
 
     /** During a long turn it answers as of the last one. */
-    CompletableFuture<Reply> status() {
+    CompletableFuture<Reply> status(Request request) {
         Instance instance = keeper.instance();
         return instance.read(Engine::status)
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
@@ -53,6 +55,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                                     failure == null ? status : instance.lastStatus(),
                                     failure != null && !isBusy,
                                     isBusy,
+                                    request.rights() == null,
                                     problem == null ? null : problem.getMessage()));
                 });
     }
@@ -89,12 +92,28 @@ record StateEndpoints(Peer peer, Keeper keeper) {
             throw ApiError.malformed("'limit' must be a positive whole number");
         }
         int limit = asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
+        CompletableFuture<List<Hold>> found = request.rights() instanceof Rights rights
+                ? holdsOf(rights, after, limit + 1, new ArrayList<>())
+                : Readiness.instance(keeper).read(engine -> page(engine, after, limit + 1));
+        return found.thenApply(holds -> Reply.json(
+                200,
+                out -> ReportsInJson.held(out, holds.subList(0, Math.min(limit, holds.size())), holds.size() > limit)));
+    }
+
+    /** A hold names only a key, so a person gets it only if that key makes a row hers. It reads a page a turn, until it has enough. */
+    private CompletableFuture<List<Hold>> holdsOf(Rights rights, @Nullable String after, int enough, List<Hold> found) {
         return Readiness.instance(keeper)
-                .read(engine -> page(engine, after, limit + 1))
-                .thenApply(holds -> Reply.json(
-                        200,
-                        out -> ReportsInJson.held(
-                                out, holds.subList(0, Math.min(limit, holds.size())), holds.size() > limit)));
+                .read(engine -> page(engine, after, DEFAULT_PAGE))
+                .thenCompose(page -> {
+                    page.stream()
+                            .filter(hold -> rights.names(hold.table())
+                                    && rights.of(hold.table()).seesByKey(hold.key()))
+                            .map(Redaction::hold)
+                            .forEach(found::add);
+                    return found.size() >= enough || page.size() < DEFAULT_PAGE
+                            ? CompletableFuture.completedFuture(found)
+                            : holdsOf(rights, page.getLast().cursor(), enough, found);
+                });
     }
 
     private static List<Hold> page(Engine engine, @Nullable String after, int limit) {
@@ -107,10 +126,12 @@ record StateEndpoints(Peer peer, Keeper keeper) {
 
     CompletableFuture<Reply> why(Request request) throws IOException {
         request.allowParameters("table", "key");
-        Table table = JsonRowReader.table(peer, request.requiredParameter("table"));
+        Table table = request.readableTable(peer, request.requiredParameter("table"));
         List<Value> key = key(table, request.requiredParameter("key"));
         return Readiness.instance(keeper)
                 .read(engine -> engine.why(table, key))
+                .thenApply(all ->
+                        request.rights() instanceof Rights rights ? Redaction.why(all, key, rights.of(table)) : all)
                 .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
 

@@ -21,7 +21,7 @@ final class TokenWatch extends ChannelInboundHandlerAdapter {
     private final Keyring keyring;
     private final boolean restsOnCertificate;
 
-    /** Only tokens that were right, so there are two at most. */
+    /** Only tokens that were right, so a stranger cannot make it grow. */
     private final Map<String, Access> used = new HashMap<>();
 
     TokenWatch(Keyring keyring, boolean isHttps) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.credentials.People;
 import org.crosswalk.host.credentials.PrivateFiles;
 
 /** A network folder for one peer's machine: the definition that is in force, and that peer's secrets alone. */
@@ -32,7 +33,9 @@ public final class Bundle {
         Path secrets = PrivateFiles.createFolder(Credentials.of(bundle, peer).folder());
         try (Stream<Path> files = Files.list(credentials.folder())) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                if (!file.getFileName().toString().startsWith(".")) {
+                // People may have been removed in an earlier bundle, and must not come back with this one.
+                boolean isOutdated = file.endsWith(People.FILE) && wasGiven(network, peer);
+                if (!file.getFileName().toString().startsWith(".") && !isOutdated) {
                     PrivateFiles.sync(Files.copy(file, secrets.resolve(file.getFileName())));
                 }
             }
@@ -55,15 +58,20 @@ public final class Bundle {
      * @param data the peer's data folder on this machine
      */
     public static boolean isElsewhere(Path network, String peer, Path data) {
-        return Files.exists(mark(network, peer))
+        return wasGiven(network, peer)
                 || (Issuer.hasAuthority(network)
                         && Credentials.of(network, peer).hasRunBefore()
                         && !new Applied(network).hasRunHere(peer)
                         && !Files.exists(data));
     }
 
+    /** Whether this folder has the mark of that. */
+    public static boolean wasGiven(Path network, String peer) {
+        return Files.exists(mark(network, peer));
+    }
+
     static void noteRunningHere(Path network, String peer) throws IOException {
-        if (Files.exists(mark(network, peer))
+        if (wasGiven(network, peer)
                 && Files.isWritable(Credentials.of(network, peer).folder())) {
             Files.delete(mark(network, peer));
         }

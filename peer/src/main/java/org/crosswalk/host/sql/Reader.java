@@ -18,8 +18,10 @@ import org.crosswalk.host.sql.translate.TranslatedQuery;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.ValueException;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteLimits;
@@ -71,19 +73,24 @@ final class Reader implements AutoCloseable {
     }
 
     /** All rows in the order of their key. That needs no sort, so it has no limits. */
-    void scan(Table table, Results results) throws SQLException, IOException {
+    void scan(Table table, @Nullable Rights rights, Results results) throws SQLException, IOException {
         String sql = "SELECT * FROM " + SqlText.name(table.name()) + " ORDER BY " + SqlText.columns(table, table.key());
-        execute(new TranslatedQuery(sql, peer), Deadline.NONE, false, results);
+        execute(new TranslatedQuery(sql, peer, rights, () -> {}), Deadline.NONE, false, results);
     }
 
-    void query(List<String> statements, List<Step.Change> pending, Deadline deadline, Results results)
+    void query(
+            List<String> statements,
+            List<Step.Change> pending,
+            @Nullable Rights rights,
+            Deadline deadline,
+            Results results)
             throws SQLException, IOException {
         overlaid = !pending.isEmpty();
         Overlay.lay(connection, pending);
         for (int i = 0; i < statements.size(); i++) {
             String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
             try {
-                answer(statements.get(i), deadline, results);
+                answer(statements.get(i), rights, deadline, results);
             } catch (QueryException e) {
                 throw new QueryException(e.reason(), which + e.getMessage());
             } catch (StatementException | ValueException e) {
@@ -103,9 +110,10 @@ final class Reader implements AutoCloseable {
         }
     }
 
-    private void answer(String sql, Deadline deadline, Results results) throws SQLException, IOException {
+    private void answer(String sql, @Nullable Rights rights, Deadline deadline, Results results)
+            throws SQLException, IOException {
         requireTime(deadline);
-        TranslatedQuery query = new TranslatedQuery(sql, peer, () -> requireTime(deadline));
+        TranslatedQuery query = new TranslatedQuery(sql, peer, rights, () -> requireTime(deadline));
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
         execute(query, deadline, true, results);

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.jspecify.annotations.Nullable;
 
 /** A peer's visible tables, for SQL. It is opened and closed with the engine, and any thread may call it. */
@@ -79,22 +80,24 @@ public final class SqlTables implements AutoCloseable {
      * Runs the statements on one snapshot, as if the pending changes were made. It blocks for up to the time limit, so neither the engine's thread nor an
      * event loop may call it. After an exception, what {@code results} has taken is to be thrown away.
      *
+     * @param rights the limits of what they see, if there are any
      * @throws QueryException if there is no answer
      */
-    public void query(List<String> statements, List<Step.Change> pending, Results results) throws IOException {
+    public void query(List<String> statements, List<Step.Change> pending, @Nullable Rights rights, Results results)
+            throws IOException {
         read(
-                (reader, deadline) -> reader.query(statements, pending, deadline, results),
+                (reader, deadline) -> reader.query(statements, pending, rights, deadline, results),
                 unread -> (reader, deadline) -> {
                     Map<List<Object>, Step.Change> latest = new LinkedHashMap<>();
                     Stream.concat(unread.stream().flatMap(step -> step.changes().stream()), pending.stream())
                             .forEach(change -> latest.put(List.of(change.table().name(), change.key()), change));
-                    reader.query(statements, List.copyOf(latest.values()), deadline, results);
+                    reader.query(statements, List.copyOf(latest.values()), rights, deadline, results);
                 });
     }
 
     /** As {@link #query}, for all rows of a table in the order of their key, however many they are. */
-    public void scan(Table table, Results results) throws IOException {
-        read((reader, _) -> reader.scan(table, results), null);
+    public void scan(Table table, @Nullable Rights rights, Results results) throws IOException {
+        read((reader, _) -> reader.scan(table, rights, results), null);
     }
 
     /** Makes the attempt anew if its query or scan gives way, which it does at most once for each time the log fills. */

@@ -4,6 +4,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public sealed interface Edit {
      * client sends it, and it is no part of what a repeat must have in common with its request.
      */
     record Arrival(LocalDateTime time) implements Edit {}
+
+    /** Changes nothing, but has the transaction refused if it goes past these rights. The peer adds it after a person's edits, as it does an {@link Arrival}. */
+    record Author(Rights rights) implements Edit {}
 
     /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
     record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}

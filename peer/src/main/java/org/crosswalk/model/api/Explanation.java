@@ -47,7 +47,7 @@ public record Explanation(
             Fate fate,
             boolean isUsed,
             boolean isUpdate) {
-        Source with(Fate other) {
+        public Source with(Fate other) {
             return new Source(value, origin, transaction, stamp, time, route, witness, other, isUsed, isUpdate);
         }
 

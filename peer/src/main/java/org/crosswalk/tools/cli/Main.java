@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SalvageCommand.class,
             ApplyCommand.class,
             LaptopCommand.class,
+            UserCommand.class,
             BundleCommand.class,
             RevokeCommand.class,
             RenewCommand.class,

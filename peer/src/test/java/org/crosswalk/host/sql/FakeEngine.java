@@ -63,7 +63,7 @@ final class FakeEngine implements Feed {
     /** The rows of all the answers as JSON, with a space between answers. The column names come first if asked for. */
     static String ask(SqlTables tables, boolean withColumns, String... statements) {
         return new String(
-                Json.bytes(out -> tables.query(List.of(statements), List.of(), json(out, withColumns))), UTF_8);
+                Json.bytes(out -> tables.query(List.of(statements), List.of(), null, json(out, withColumns))), UTF_8);
     }
 
     static String ask(SqlTables tables, String... statements) {

@@ -269,7 +269,7 @@ class FollowerTest {
         try (SqlTables tables = engine.open(folder)) {
             tables.publish(engine.step(students(0, 1)));
             List<Value> counts = new ArrayList<>();
-            tables.query(List.of(COUNT, COUNT), List.of(), new Results() {
+            tables.query(List.of(COUNT, COUNT), List.of(), null, new Results() {
                 @Override
                 public void begin(List<String> columns) {}
 
@@ -324,7 +324,7 @@ class FollowerTest {
 
         SlowQuery(SqlTables tables) throws InterruptedException {
             answered = new FutureTask<>(() -> SqlTables.retrying(() -> {
-                tables.query(Collections.nCopies(500, "SELECT 1"), List.of(), this);
+                tables.query(Collections.nCopies(500, "SELECT 1"), List.of(), null, this);
                 return true;
             }));
             Thread.ofPlatform().daemon().start(answered);

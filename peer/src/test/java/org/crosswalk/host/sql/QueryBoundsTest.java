@@ -67,7 +67,7 @@ class QueryBoundsTest {
         Runnable late = () -> {
             throw new IllegalStateException("late");
         };
-        assertThatThrownBy(() -> new TranslatedQuery("SELECT id FROM student", FakeEngine.NORTH, late))
+        assertThatThrownBy(() -> new TranslatedQuery("SELECT id FROM student", FakeEngine.NORTH, null, late))
                 .hasMessage("late");
     }
 

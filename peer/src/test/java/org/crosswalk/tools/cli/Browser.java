@@ -68,8 +68,12 @@ final class Browser implements AutoCloseable {
     }
 
     void signIn(Path network, Peer peer) throws IOException {
+        signIn(peer, Credentials.of(network, peer.name()).token());
+    }
+
+    void signIn(Peer peer, String token) {
         driver.get(Addresses.apiUri(peer).toString());
-        type("input", Credentials.of(network, peer.name()).token() + "\n");
+        type("input", token + "\n");
         awaitText("header", peer.name());
     }
 

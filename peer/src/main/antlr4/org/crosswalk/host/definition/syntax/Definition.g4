@@ -52,6 +52,10 @@ bodyItem : atom | expression ;
 atom : peer=label '.' table=label '(' (term (',' term)*)? ')' ;
 term : label ':' expression ;
 
+// A person's rights
+
+right : verb=WORD ('*' | table=label) ('(' name (',' name)* ')')? (WHERE expression)? EOF ;
+
 // Expressions, from the loosest binding to the tightest
 
 expression : conjunction (OR conjunction)* ;

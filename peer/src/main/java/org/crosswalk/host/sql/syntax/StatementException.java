@@ -1,7 +1,7 @@
 package org.crosswalk.host.sql.syntax;
 
 /** A statement cannot be understood. The message says why, for the user. */
-public final class StatementException extends RuntimeException {
+public class StatementException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public StatementException(String message) {

@@ -118,7 +118,10 @@ record Scope(@Nullable Scope outer, List<Column> columns, List<Source> sources, 
 
     static StatementException unknown(String what, String name, List<String> known) {
         List<String> shown = known.stream().distinct().limit(50).toList();
-        return new StatementException("there is no " + what + " " + name
-                + (shown.isEmpty() ? "" : "; there are " + String.join(", ", shown)));
+        return new UnknownNameException(
+                what,
+                name,
+                "there is no " + what + " " + name
+                        + (shown.isEmpty() ? "" : "; there are " + String.join(", ", shown)));
     }
 }

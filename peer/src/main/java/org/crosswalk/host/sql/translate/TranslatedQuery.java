@@ -1,12 +1,15 @@
 package org.crosswalk.host.sql.translate;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosswalk.host.sql.layout.Layout;
 import org.crosswalk.host.sql.layout.SqlType;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.Syntax;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's query, written anew for SQLite. Nothing of the user's text remains in it but constants, which is why a query
@@ -19,17 +22,23 @@ public final class TranslatedQuery {
 
     /** Throws a StatementException or a ValueException that says what is wrong with the query. */
     public TranslatedQuery(String text, Peer peer) {
-        this(text, peer, () -> {});
+        this(text, peer, null, () -> {});
     }
 
-    /** The same for a query that ends with whatever the checkpoint throws, while it is translated or run. */
-    public TranslatedQuery(String text, Peer peer, Runnable checkpoint) {
+    /** The same for a query that sees only what the rights allow, if there are any. It ends with whatever the checkpoint throws, while it is translated or run. */
+    public TranslatedQuery(String text, Peer peer, @Nullable Rights rights, Runnable checkpoint) {
         SqlParser.QueryContext syntax = Syntax.query(text);
         program = new Program(syntax.stop.getTokenIndex() + 1, checkpoint);
-        List<Scope.Source> tables =
-                peer.tables().values().stream().map(TranslatedQuery::source).toList();
-        query = TranslationLimit.within(
-                checkpoint, () -> new Queries(program, new Scope(null, List.of(), tables)).query(syntax));
+        try {
+            query = TranslationLimit.within(
+                    checkpoint,
+                    () -> new Queries(program, new Scope(null, List.of(), sources(peer, rights))).query(syntax));
+        } catch (UnknownNameException unknown) {
+            if (rights != null) {
+                refuseIfHidden(unknown, peer, rights);
+            }
+            throw unknown;
+        }
         sql = TranslationLimit.within(checkpoint, query::sql);
     }
 
@@ -51,10 +60,33 @@ public final class TranslatedQuery {
         return Math.max(1, program.buffers());
     }
 
-    private static Scope.Source source(Table table) {
+    private List<Scope.Source> sources(Peer peer, @Nullable Rights rights) {
+        return rights == null
+                ? peer.tables().values().stream()
+                        .map(table -> source(table, Layout.name(table)))
+                        .toList()
+                : rights.tables().values().stream()
+                        .map(ofTable -> source(ofTable.narrowed(), new PermittedRows(ofTable, program).sql()))
+                        .toList();
+    }
+
+    private static void refuseIfHidden(UnknownNameException unknown, Peer peer, Rights rights) {
+        for (Table table : peer.tables().values()) {
+            List<Integer> columns = IntStream.range(0, table.columns().size())
+                    .filter(column ->
+                            unknown.isOf("column", table.columns().get(column).name()))
+                    .boxed()
+                    .toList();
+            if (rights.names(table) || unknown.isOf("table", table.name())) {
+                rights.requireReadable(table, columns);
+            }
+        }
+    }
+
+    private static Scope.Source source(Table table, String sql) {
         return new Scope.Source(
                 table.name(),
-                Layout.name(table),
+                sql,
                 table.columns().stream().map(Table.Column::name).toList(),
                 table.columns().stream()
                         .map(column -> SqlType.of(column.type()))

@@ -1,0 +1,62 @@
+package org.crosswalk.core.edit;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a transaction to its author's rights, if she has any limits. A row is checked before anything else can refuse its edit, and every
+ * refusal has the same words, so that none tells a hidden row from an absent one.
+ */
+record Permission(@Nullable Rights rights) {
+    void toInsert(Rel rel, Value[] row, Set<Integer> given) {
+        if (rights != null) {
+            IntStream columns =
+                    IntStream.concat(IntStream.of(rel.key), given.stream().mapToInt(c -> c));
+            require(rel, rights.of(rel.table).writes(row, columns));
+        }
+    }
+
+    /** A column counts even if it is given the value that it has, or a guess at a hidden value could be tried out. */
+    void toUpdate(Rel rel, Value[] before, Value[] after, Set<Integer> given) {
+        if (rights != null) {
+            for (Value[] row : List.of(before, after)) {
+                IntStream columns = IntStream.range(0, rel.width)
+                        .filter(c -> !before[c].equals(after[c]) || (given.contains(c) && rel.keyPlace[c] < 0));
+                require(rel, rights.of(rel.table).writes(row, columns));
+            }
+        }
+    }
+
+    /** To delete it, or to make it one with another. */
+    void toWriteAllOf(Rel rel, Value[] row) {
+        if (rights != null) {
+            IntStream columns = IntStream.range(0, rel.width)
+                    .filter(c -> !rel.table.columns().get(c).isDropped());
+            require(rel, rights.of(rel.table).writes(row, columns));
+        }
+    }
+
+    void toKnowOf(Rel rel, Value[] row) {
+        require(rel, rights == null || rights.of(rel.table).sees(row));
+    }
+
+    void toKnowOfAbsence(Rel rel, List<Value> key) {
+        require(
+                rel,
+                rights == null
+                        || (rights.of(rel.table).writesAny()
+                                && rights.of(rel.table).seesByKey(key)));
+    }
+
+    private static void require(Rel rel, boolean isAllowed) {
+        if (!isAllowed) {
+            throw new ForbiddenException("make this change in " + rel.table.title());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.crosswalk.host.credentials;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** The people who have tokens of their own at one peer. Its file keeps a hash of each token, and the rights as they were written. */
+public final class People {
+    public static final String FILE = "people.json";
+
+    private static final Logger LOG = Logger.getLogger("peer");
+
+    public record Person(String name, String tokenHash, List<String> rights) {}
+
+    private final Path folder;
+    private final Path file;
+    private final Map<String, Person> byTokenHash = new HashMap<>();
+    private List<?> readVersion = List.of();
+
+    public People(Credentials credentials) {
+        folder = credentials.folder();
+        file = folder.resolve(FILE);
+    }
+
+    public List<Person> list() throws IOException {
+        try {
+            return List.of(new ObjectMapper()
+                    .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .readValue(Files.readAllBytes(file), Person[].class));
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (JsonProcessingException e) {
+            throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** Returns her token, which cannot be had again. */
+    public String add(String name, List<String> rights) throws IOException {
+        if (!name.matches("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._@-]{0,99}")) {
+            throw new IllegalArgumentException("a person's name has up to 100 letters, digits and the signs . _ @ -");
+        }
+        String token = Authority.newSecret().strip();
+        return PrivateFiles.underLock(folder, () -> {
+            List<Person> people = new ArrayList<>(list());
+            if (people.stream().anyMatch(person -> person.name().equalsIgnoreCase(name))) {
+                throw new IllegalArgumentException(
+                        name + " has a token already; to change it or its rights, run 'crosswalk user remove' first");
+            }
+            people.add(new Person(name, hash(token), rights));
+            save(people);
+            return token;
+        });
+    }
+
+    /** Returns whether she was there. */
+    public boolean remove(String name) throws IOException {
+        return Files.exists(file)
+                && PrivateFiles.underLock(folder, () -> {
+                    List<Person> people = new ArrayList<>(list());
+                    boolean wasThere = people.removeIf(person -> person.name().equalsIgnoreCase(name));
+                    save(people);
+                    return wasThere;
+                });
+    }
+
+    /** It looks whether the file has changed, so a change holds from the next request on. A damaged file opens nothing. */
+    synchronized @Nullable Person holderOf(String token) {
+        try {
+            BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+            List<?> version = Arrays.asList(now.fileKey(), now.lastModifiedTime(), now.size());
+            if (!version.equals(readVersion)) {
+                readVersion = version;
+                read();
+            }
+            return byTokenHash.get(hash(token));
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    private void read() {
+        byTokenHash.clear();
+        try {
+            list().forEach(person -> byTokenHash.put(person.tokenHash(), person));
+        } catch (IOException e) {
+            LOG.warning("no person's token is taken: " + e);
+        }
+    }
+
+    private void save(List<Person> people) throws IOException {
+        PrivateFiles.writeForFoldersOwner(
+                file, new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(people) + "\n");
+    }
+
+    private static String hash(String token) {
+        return Hashing.sha256().hashString(token, UTF_8).toString();
+    }
+}

@@ -1,0 +1,106 @@
+package org.crosswalk.host.http;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.host.sql.Results;
+import org.crosswalk.host.sql.SqlTables;
+import org.crosswalk.host.sql.syntax.SqlText;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.rights.TableRights;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the changes of one stream. A person is told that a row has gone only if it was there for her. A step does not say what a row was
+ * before, so where its key does not tell, this keeps the keys of the rows that she sees.
+ */
+final class ChangeFilter {
+    /** For one table. It is twice what a stream may start with. */
+    private static final int MOST_KEYS = 200_000;
+
+    private final Set<String> tables;
+    private final @Nullable Rights rights;
+    private final Map<String, Set<List<Value>>> seenKeys = new HashMap<>();
+
+    ChangeFilter(Set<String> tables, @Nullable Rights rights) {
+        this.tables = tables;
+        this.rights = rights;
+    }
+
+    /** If so, {@link #readKeys} comes first, and the stream cannot start in the past. */
+    boolean needsKeys() {
+        return !tablesWithKeys().isEmpty();
+    }
+
+    private List<Table> tablesWithKeys() {
+        return rights == null
+                ? List.of()
+                : rights.tables().values().stream()
+                        .filter(TableRights::dependsOnValues)
+                        .map(TableRights::table)
+                        .filter(table -> tables.contains(table.name()))
+                        .toList();
+    }
+
+    /** It blocks. The copy may be some steps past the stream's start, but so is any query that the client makes once it has the stream. */
+    ChangeFilter readKeys(SqlTables copy) throws IOException {
+        for (Table table : tablesWithKeys()) {
+            Keys keys = new Keys(new HashSet<>());
+            String sql = "SELECT " + SqlText.columns(table, table.key()) + " FROM " + SqlText.name(table.name());
+            copy.query(List.of(sql), List.of(), rights, keys);
+            seenKeys.put(table.name(), keys.found);
+        }
+        return this;
+    }
+
+    boolean isOverfull() {
+        return seenKeys.values().stream().anyMatch(keys -> keys.size() > MOST_KEYS);
+    }
+
+    boolean wants(Step.Change change) {
+        boolean isAsked = tables.contains(change.table().name());
+        if (!isAsked || rights == null) {
+            return isAsked;
+        }
+        TableRights ofTable = rights.of(change.table());
+        Set<List<Value>> seen = seenKeys.get(change.table().name());
+        return seen == null
+                ? ofTable.seesByKey(change.key())
+                : seen.contains(change.key()) || ofTable.masked(change.row()) != null;
+    }
+
+    /** A wanted change as it is sent. It is called once for each, in their order. */
+    Step.Change send(Step.Change change) {
+        if (rights == null) {
+            return change;
+        }
+        TableRights ofTable = rights.of(change.table());
+        List<Value> row = ofTable.shown(change.row());
+        Set<List<Value>> seen = seenKeys.get(change.table().name());
+        if (seen != null && row == null) {
+            seen.remove(change.key());
+        } else if (seen != null) {
+            seen.add(change.key());
+        }
+        return new Step.Change(ofTable.narrowed(), change.key(), row);
+    }
+
+    private record Keys(Set<List<Value>> found) implements Results {
+        @Override
+        public void begin(List<String> columns) {}
+
+        @Override
+        public void row(List<Value> row) {
+            found.add(row);
+        }
+
+        @Override
+        public void end() {}
+    }
+}

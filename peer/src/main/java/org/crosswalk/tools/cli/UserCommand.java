@@ -1,0 +1,110 @@
+package org.crosswalk.tools.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.credentials.People;
+import org.crosswalk.host.definition.RightsReader;
+import org.crosswalk.host.process.Bundle;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk user}. */
+@Command(
+        name = "user",
+        description = "Gives people tokens of their own, with limited rights.",
+        subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.Show.class})
+final class UserCommand {
+    private UserCommand() {}
+
+    abstract static class OfPeer implements Callable<Integer> {
+        @Spec
+        CommandSpec spec;
+
+        @Mixin
+        PeerArguments peer;
+
+        /** A change in a folder that the peer does not run from would seem to be made, and not hold. */
+        People people() {
+            if (Bundle.wasGiven(peer.network.folder, peer.name())) {
+                throw new IllegalArgumentException(
+                        peer.name() + " runs from a bundle, which has its people; run this command on that folder");
+            }
+            return new People(Credentials.of(peer.network.folder, peer.name()));
+        }
+
+        List<String> problems(String name, List<String> rights) {
+            List<String> problems = new ArrayList<>();
+            var _ = RightsReader.read(name, rights, peer.network.peer(peer.name()), problems::add);
+            return problems;
+        }
+    }
+
+    @Command(name = "add", description = "Prints a new person's token. It works at once, and is not shown again.")
+    static final class Add extends OfPeer {
+        @Parameters(index = "2", paramLabel = "NAME", description = "The person's name.")
+        private String name;
+
+        @Option(
+                names = "--may",
+                required = true,
+                arity = "1..*",
+                paramLabel = "RIGHT",
+                description = "Such as \"read *\" or \"write exam(grade) where course = 'L101'\".")
+        private List<String> rights;
+
+        @Override
+        public Integer call() throws IOException {
+            People people = people();
+            List<String> problems = problems(name, rights);
+            if (!problems.isEmpty()) {
+                throw new IllegalArgumentException("nobody was added, because of " + String.join("\n", problems));
+            }
+            if (!Credentials.of(peer.network.folder, peer.name()).exist()) {
+                new Issuer(peer.network.folder, peer.network.read()).ensure(List.of(peer.name()));
+            }
+            spec.commandLine().getOut().println(people.add(name, rights));
+            return 0;
+        }
+    }
+
+    @Command(name = "remove", description = "Ends a person's token, and the streams that use it.")
+    static final class Remove extends OfPeer {
+        @Parameters(index = "2", paramLabel = "NAME", description = "The person's name.")
+        private String name;
+
+        @Override
+        public Integer call() throws IOException {
+            if (!people().remove(name)) {
+                throw new IllegalArgumentException(peer.name() + " has nobody named " + name);
+            }
+            spec.commandLine().getOut().println("Removed " + name + ".");
+            return 0;
+        }
+    }
+
+    @Command(name = "list", description = "Lists a peer's people with their rights.")
+    static final class Show extends OfPeer {
+        @Override
+        public Integer call() throws IOException {
+            List<List<String>> rows = new ArrayList<>(List.of(List.of("name", "may")));
+            for (People.Person person : people().list()) {
+                person.rights().forEach(right -> rows.add(List.of(person.name(), right)));
+                for (String problem : problems(person.name(), person.rights())) {
+                    Columns.line(
+                            person.name() + " gets nothing from " + problem,
+                            spec.commandLine().getErr());
+                }
+            }
+            Columns.print(rows, spec.commandLine().getOut());
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RightsToWriteTest extends WithClerks {
+    private static final String HERS = "'student': 1, 'course': 'L101'";
+    private static final String LAW = "write student where faculty = 'Law'";
+    private static final String REGRADE = update("exam", HERS, "'grade': 9");
+
+    @Test
+    void aRightToOneColumnAllowsNothingElse() throws Exception {
+        Clerk ada = clerk("ada", GRADES, "read student");
+        List<String> before = registry.rows("north", "SELECT * FROM exam");
+        for (String edit : List.of(
+                update("exam", "'student': 1, 'course': 'A1'", "'grade': 9"),
+                update("exam", HERS, "'remark': 'x'"),
+                update("exam", HERS, "'student': 3"),
+                put("upsert", "exam", HERS + ", 'remark': 'secret r'"),
+                put("upsert", "exam", "'student': 3, 'course': 'L101', 'grade': 9"),
+                put("insert", "exam", "'student': 3, 'course': 'L101', 'grade': 9"),
+                delete("exam", HERS),
+                update("student", "'id': 1", "'name': 'Al'"),
+                update("student", "'id': 9", "'name': 'Al'"),
+                put("insert", "fee", "'purpose': 'x'"))) {
+            assertThat(ada.edit(REGRADE, edit)).as(edit).startsWith(FORBIDDEN);
+        }
+        String last = registry.commit("north", "UPDATE student SET name = 'Al' WHERE id = 1");
+        assertThat(ada.edit("{'op': 'undo', 'transaction': '" + last + "'}")).startsWith(FORBIDDEN);
+        assertThat(ada.call("POST", "/v1/ids", "{\"table\": \"fee\", \"column\": \"id\"}"))
+                .startsWith(FORBIDDEN);
+        assertThat(registry.rows("north", "SELECT * FROM exam")).isEqualTo(before);
+
+        assertThat(ada.edit(REGRADE, put("upsert", "exam", "'student': 2, 'course': 'L101', 'grade': 8")))
+                .startsWith("200");
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                .containsExactly("5", "8", "9");
+    }
+
+    @Test
+    void anEditMeetsTheConditionBeforeAndAfter() throws Exception {
+        Clerk ada = clerk("ada", LAW, "write fee");
+        assertThat(ada.edit(update("student", "'id': 1", "'faculty': 'Art'"))).startsWith(FORBIDDEN);
+        assertThat(ada.edit(update("student", "'id': 3", "'faculty': 'Law'"))).startsWith(FORBIDDEN);
+        assertThat(ada.edit(put("upsert", "student", "'id': 3, 'name': 'Di', 'faculty': 'Law'")))
+                .startsWith(FORBIDDEN);
+        assertThat(ada.edit(put("insert", "student", "'id': 4, 'name': 'Di'"))).startsWith(FORBIDDEN);
+        assertThat(ada.edit(put("insert", "student", "'id': 4, 'name': 'Di', 'faculty': 'Law'")))
+                .startsWith("200");
+        assertThat(ada.edit(update("student", "'id': 4", "'id': 5"))).startsWith("200");
+        assertThat(ada.edit(delete("student", "'id': 5"), put("insert", "fee", "'purpose': 'x'")))
+                .contains("'generated':[{'edit':1");
+    }
+
+    @Test
+    void aCascadeNeedsTheRightToEachRowThatItReaches() throws Exception {
+        Clerk ada = clerk("ada", LAW, "write exam where course = 'L101'");
+        assertThat(ada.edit(delete("student", "'id': 1"))).startsWith(FORBIDDEN).doesNotContain("A1");
+        assertThat(ada.edit(update("student", "'id': 1", "'id': 7"))).startsWith(FORBIDDEN);
+        assertThat(ada.edit(update("student", "'id': 2", "'id': 8"))).startsWith("200");
+        assertThat(ada.edit(delete("student", "'id': 8"))).startsWith("200");
+        assertThat(registry.rows("north", "SELECT student FROM exam")).containsExactly("1", "1");
+    }
+
+    @Test
+    void aNewRowCannotBecomeOneWithAHiddenRow() throws Exception {
+        registry.commit("south", "INSERT INTO room VALUES ('R1', 'secret')");
+        Clerk ada = clerk("ada", "write room where keeper = 'ada'");
+        assertThat(ada.edit(put("insert", "room", "'id': 1, 'code': 'R1', 'keeper': 'ada'")))
+                .startsWith(FORBIDDEN);
+        assertThat(ada.edit(put("insert", "room", "'id': 1, 'code': 'R2', 'keeper': 'ada'")))
+                .startsWith("200");
+        assertThat(ada.edit(update("room", "'id': 1", "'code': 'R1'"))).startsWith(FORBIDDEN);
+    }
+
+    @Test
+    void refusalsTellNothingOfWhatIsHidden() throws Exception {
+        Clerk ada = clerk("ada", GRADES, "write student(name) where faculty = 'Law'");
+        assertThat(ada.edit(update("student", "'id': 3", "'name': 'x'")))
+                .isEqualTo(ada.edit(update("student", "'id': 9", "'name': 'x'")));
+        assertThat(ada.edit(delete("student", "'id': 3"))).isEqualTo(ada.edit(delete("student", "'id': 9")));
+        assertThat(ada.edit(update("exam", "'student': 9, 'course': 'L101'", "'grade': 1")))
+                .contains("409", "missing_row");
+        assertThat(ada.edit(update("student", "'id': 1", "'name': 'secret a'")))
+                .contains("409", "'check'")
+                .doesNotContain("secret");
+
+        String expect = "{'op': 'expect', 'table': 'student', 'key': {'id': %d}, 'row': %s}";
+        assertThat(ada.edit(expect.formatted(1, "{'diagnosis': 'x'}"), REGRADE)).startsWith(FORBIDDEN);
+        assertThat(ada.edit(expect.formatted(3, "{'name': 'x'}"), REGRADE)).contains("stale", "is not there");
+        assertThat(ada.edit(expect.formatted(3, "null"), expect.formatted(1, "{'name': 'Ada'}"), REGRADE))
+                .startsWith("200");
+    }
+
+    @Test
+    void eachPersonHasHerOwnRequestIds() throws Exception {
+        String request = "{'id': 'sheet', 'edits': [" + REGRADE + "]}";
+        Clerk ada = clerk("ada", GRADES);
+        assertThat(ada.commit(request)).startsWith("200").isEqualTo(ada.commit(request));
+        assertThat(clerk("bo", "read student").commit(request)).startsWith(FORBIDDEN);
+    }
+
+    @Test
+    void rightsGoByNameWhenTablesAreAltered() throws Exception {
+        Clerk ada = clerk("ada", "write exam where grade > 6", "read fee");
+        registry.stop("north");
+        registry.stop("south");
+        Site site = new Site(registry.folder, scratch);
+        try {
+            site.up();
+            alterTables();
+
+            assertThat(ada.edit(update("exam", HERS, "'grade': 6"))).startsWith(FORBIDDEN);
+            assertThat(ada.edit(REGRADE)).startsWith("200");
+            assertThat(ada.rows("SELECT * FROM exam")).isEqualTo("[[1,'L101',9]]");
+            assertThat(ada.edit(delete("exam", HERS))).startsWith("200");
+            assertThat(ada.query("SELECT * FROM charge")).startsWith(FORBIDDEN);
+            assertThat(clerk("bo", "write charge").edit(put("insert", "charge", "'purpose': 'x'")))
+                    .startsWith("200");
+            assertThat(Site.run(0, "user", "list", registry.folder, "north"))
+                    .contains("ada gets nothing from \"read fee\"");
+        } finally {
+            site.down();
+        }
+    }
+
+    private void alterTables() throws Exception {
+        Files.writeString(
+                registry.folder.resolve("peers/north/schema.sql"),
+                "ALTER TABLE exam DROP COLUMN remark; ALTER TABLE fee RENAME TO charge;",
+                StandardOpenOption.APPEND);
+        Path mappings = registry.folder.resolve("mappings/all.map");
+        Files.writeString(mappings, Files.readString(mappings).replace("remark: r, ", ""));
+        registry.ok("apply", "--drop-rows");
+    }
+}

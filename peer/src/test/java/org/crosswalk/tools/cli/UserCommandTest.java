@@ -1,0 +1,94 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.crosswalk.tools.cli.Site.run;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UserCommandTest extends WithClerks {
+    @Test
+    void aTokenLastsUntilItIsRemoved() throws Exception {
+        Clerk ada = clerk("ada", GRADES, "read student");
+        Clerk bo = clerk("bo", "read *");
+        assertThat(run(0, "user", "list", registry.folder, "north")).contains("ada", GRADES, "read student", "bo");
+        assertThat(registry.folder.resolve("secrets/north/people.json"))
+                .content()
+                .doesNotContain(ada.token());
+        registry.restart("north", scratch.resolve("north"));
+        assertThat(ada.get("/v1/status")).startsWith("200");
+        try (Stream<String> stream = ada.stream("").body()) {
+            run(0, "user", "remove", registry.folder, "north", "ada");
+            assertThatThrownBy(stream::toList).isInstanceOf(UncheckedIOException.class);
+        }
+        assertThat(ada.get("/v1/status")).startsWith("401");
+        assertThat(bo.get("/v1/status")).startsWith("200");
+        assertThat(run(1, "user", "remove", registry.folder, "north", "ada")).contains("nobody named ada");
+    }
+
+    @Test
+    void aMistakeAddsNobody() {
+        Map.of(
+                        "", "starts with read or write",
+                        "edit exam", "starts with read or write",
+                        "read exams", "no table exams",
+                        "read exam(mark)", "no column mark",
+                        "read * where mark = 1", "no column mark",
+                        "read exam where grade", "type mismatch",
+                        "read exam where grade = 1) OR (TRUE", "syntax error",
+                        "read exam course = 'L101'", "syntax error")
+                .forEach((right, cause) -> assertThat(run(
+                                1, "user", "add", registry.folder, "north", "ada", "--may", "read fee", "--may", right))
+                        .contains(cause));
+        clerk("ada", GRADES);
+        assertThat(run(1, "user", "add", registry.folder, "north", "Ada", "--may", "read *"))
+                .contains("has a token already");
+    }
+
+    @Test
+    void aDamagedFileOpensNothingAndIsNotWrittenOver() throws Exception {
+        Clerk ada = clerk("ada", GRADES);
+        assertThat(ada.get("/v1/status")).startsWith("200");
+        Files.writeString(registry.folder.resolve("secrets/north/people.json"), "[{");
+        assertThat(ada.get("/v1/status")).startsWith("401");
+        assertThat(run(1, "user", "add", registry.folder, "north", "bo", "--may", "read *"))
+                .contains("is damaged");
+        assertThat(registry.rows("north", "SELECT count(*) FROM exam")).containsExactly("3");
+    }
+
+    @Test
+    void peopleMoveWithThePeersFirstBundle() throws Exception {
+        clerk("ada", GRADES);
+        Path first = scratch.resolve("first");
+        Path second = scratch.resolve("second");
+        registry.stop("north");
+        registry.ok("bundle", "north", first);
+        assertThat(run(1, "user", "remove", registry.folder, "north", "ada")).contains("runs from a bundle");
+        run(0, "user", "remove", first, "north", "ada");
+        registry.ok("bundle", "north", second);
+        assertThat(run(0, "user", "list", second, "north")).doesNotContain("ada");
+    }
+
+    @Test
+    void aClerkCorrectsAGradeInTheConsole() {
+        Clerk ada = clerk("ada", GRADES, "read student(name) where faculty = 'Law'");
+        try (Browser browser = new Browser()) {
+            browser.signIn(registry.network.peer("north"), ada.token());
+            browser.awaitText("td", "Ada");
+            assertThat(browser.texts("nav a")).containsExactly("student", "exam", "Holds", "Network");
+            assertThat(browser.texts("body").getFirst()).doesNotContain("secret", "Edit", "Work offline");
+            browser.click("exam");
+            browser.awaitText("td", "L101");
+            browser.click("Edit");
+            browser.type("dialog [name=grade]", "9\n");
+            browser.awaitText("main", "north:");
+            assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                    .containsExactly("5", "6", "9");
+        }
+    }
+}
