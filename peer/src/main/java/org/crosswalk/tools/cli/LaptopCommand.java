@@ -48,7 +48,8 @@ final class LaptopCommand implements Callable<Integer> {
     @Option(
             names = "--where",
             paramLabel = "TABLE:CONDITION",
-            description = "Send it only the rows that meet the condition, and only their children.")
+            description =
+                    "Send it only the rows that meet the condition, their children, and the parents that those refer to.")
     private List<String> where = List.of();
 
     @Option(names = "--may-delete", description = "Let it delete rows that were entered at the campus.")

@@ -1,0 +1,107 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.tools.cli.Site.run;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosswalk.host.process.TestNetwork;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A laptop that is limited to a course gets only that course's students. */
+@Timeout(240)
+class LaptopParentsTest {
+    private Site site;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        site = new Site(folder.resolve("network"), folder.resolve("data"));
+        new TestNetwork(site.net()).campus("north");
+        Files.writeString(site.net().resolve("peers/north/schema.sql"), """
+                CREATE TABLE town (id INTEGER PRIMARY KEY);
+                CREATE TABLE unit (id INTEGER PRIMARY KEY, part_of INTEGER REFERENCES unit);
+                CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, town INTEGER REFERENCES town);
+                CREATE TABLE course (id TEXT PRIMARY KEY, unit INTEGER REFERENCES unit);
+                CREATE TABLE exam (id INTEGER PRIMARY KEY, student INTEGER REFERENCES student ON DELETE CASCADE, course TEXT REFERENCES course);
+                CREATE TABLE fee (id INTEGER PRIMARY KEY, student INTEGER REFERENCES student);
+                CREATE TABLE scale (id INTEGER PRIMARY KEY);
+                """);
+        site.up();
+        sql("north", """
+                INSERT INTO town VALUES (1), (2);
+                INSERT INTO unit VALUES (1, NULL), (2, 1);
+                INSERT INTO student VALUES (1, 'Ada', 1), (2, 'Bo', NULL), (3, 'Cy', 2);
+                INSERT INTO course VALUES ('L1', 2), ('A1', NULL);
+                INSERT INTO exam VALUES (1, 1, 'L1'), (2, 2, 'L1'), (3, 3, 'A1');
+                INSERT INTO fee VALUES (1, 3);
+                INSERT INTO scale VALUES (1)""");
+    }
+
+    @AfterEach
+    void down() {
+        site.down();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exam: course = 'L1'", "course: id = 'L1'"})
+    void parentsComeAndGoWithTheRowsThatReferToThem(String filter) throws IOException {
+        laptop(filter);
+        assertThat(ids("student")).isEqualTo("[[1],[2]]");
+        assertThat(ids("town")).isEqualTo("[[1]]");
+        assertThat(ids("course")).isEqualTo("[[\"L1\"]]");
+        assertThat(ids("unit")).isEqualTo("[[1],[2]]");
+        assertThat(ids("scale")).isEqualTo("[[1]]");
+        assertThat(ids("fee")).isEqualTo("[]");
+
+        sql("pad", "UPDATE student SET name = 'Al' WHERE id = 1; INSERT INTO exam VALUES (4, 2, 'L1')");
+        sql("north", "INSERT INTO exam VALUES (5, 3, 'L1'); DELETE FROM exam WHERE id < 3");
+        assertThat(ids("student")).isEqualTo("[[2],[3]]");
+        assertThat(ids("town")).isEqualTo("[[2]]");
+        assertThat(site.rows("north", "SELECT name FROM student WHERE id = 1")).isEqualTo("[[\"Al\"]]");
+
+        sql("pad", "DELETE FROM exam WHERE id = 4");
+        assertThat(ids("student")).isEqualTo("[[3]]");
+        assertThat(site.students("north")).isEqualTo(3);
+        assertThat(site.client("pad").status().held()).isZero();
+    }
+
+    @Test
+    void leavingOutATableKeepsItsParents() throws IOException {
+        laptop("fee: FALSE");
+        assertThat(ids("fee")).isEqualTo("[]");
+        assertThat(ids("student")).isEqualTo("[[1],[2],[3]]");
+        assertThat(ids("exam")).isEqualTo("[[1],[2],[3]]");
+    }
+
+    private void laptop(String filter) {
+        run(
+                0,
+                "laptop",
+                site.net(),
+                "north",
+                "pad",
+                "--where",
+                filter,
+                "--may-delete",
+                "--api",
+                "127.0.0.1:" + TestNetwork.freePort());
+        site.up();
+        site.settle();
+    }
+
+    private void sql(String peer, String statements) {
+        run(0, "sql", site.net(), peer, statements);
+        site.settle();
+    }
+
+    private String ids(String table) throws IOException {
+        return site.rows("pad", "SELECT id FROM " + table + " ORDER BY id");
+    }
+}
