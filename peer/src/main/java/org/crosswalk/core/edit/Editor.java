@@ -98,8 +98,8 @@ public final class Editor implements VisibleRows {
         }
         sheet.requireExpected(expects);
         sheet.finish();
-        events = new OwnEvents(plan, rows, visibility, constraints, stamp);
-        events.log(sheet.drafts(), permission);
+        events = new OwnEvents(plan, rows, visibility, constraints, permission, stamp);
+        events.log(sheet.drafts());
         return events.changes();
     }
 

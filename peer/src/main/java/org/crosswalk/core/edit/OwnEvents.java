@@ -35,12 +35,14 @@ final class OwnEvents {
     private final Constraints constraints;
     private final Tables shown;
     private final Tables all;
+    private final Permission permission;
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
     private final List<List<Value>> typedKeys = new ArrayList<>();
 
-    OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Tau stamp) {
+    OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Permission permission, Tau stamp) {
+        this.permission = permission;
         this.plan = plan;
         this.rows = rows;
         this.visibility = visibility;
@@ -58,7 +60,7 @@ final class OwnEvents {
         return typedKeys.get(change.edit);
     }
 
-    void log(List<Draft> drafts, Permission permission) {
+    void log(List<Draft> drafts) {
         Mergers mergers = new Mergers(plan, shown, drafts);
         for (Draft draft : drafts) {
             List<Image> met = mergers.of(draft);
@@ -171,6 +173,7 @@ final class OwnEvents {
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
                 && shown.row(rel, key) == null) {
+            permission.toWriteAllOf(rel, held.values());
             erase(rel, own, Tau.NONE);
         }
 

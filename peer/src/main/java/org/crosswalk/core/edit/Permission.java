@@ -33,7 +33,7 @@ record Permission(@Nullable Rights rights) {
         }
     }
 
-    /** To delete it, or to make it one with another. */
+    /** To delete or replace it, or to make it one with another. */
     void toWriteAllOf(Rel rel, Value[] row) {
         if (rights != null) {
             IntStream columns = IntStream.range(0, rel.width)

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RightsToWriteTest extends WithClerks {
@@ -95,6 +97,17 @@ class RightsToWriteTest extends WithClerks {
         assertThat(ada.edit(expect.formatted(3, "{'name': 'x'}"), REGRADE)).contains("stale", "is not there");
         assertThat(ada.edit(expect.formatted(3, "null"), expect.formatted(1, "{'name': 'Ada'}"), REGRADE))
                 .startsWith("200");
+    }
+
+    @Test
+    void aLargeTransactionIsCheckedToItsEnd() throws Exception {
+        Clerk ada = clerk("ada", LAW);
+        String many = IntStream.range(10, 6010)
+                .mapToObj(id -> put("insert", "student", "'id': " + id + ", 'name': 'Di', 'faculty': 'Law'"))
+                .collect(Collectors.joining(", "));
+        assertThat(ada.edit(many, delete("student", "'id': 3"))).startsWith(FORBIDDEN);
+        assertThat(ada.edit(many)).startsWith("200");
+        assertThat(registry.rows("north", "SELECT count(*) FROM student")).containsExactly("6003");
     }
 
     @Test

@@ -1,0 +1,70 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.tools.cli.Site.run;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.definition.NetworkReader;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The command line, in a copy of the network's folder that has a clerk's token in place of the peer's. */
+class ClerksCommandsTest extends WithClerks {
+    @Test
+    void sheImportsAndExportsHerGrades() throws Exception {
+        Path desk = desk(GRADES);
+        Path sheet = Files.writeString(scratch.resolve("grades.csv"), "student,course,grade\n1,L101,3\n1,A1,3\n");
+        assertThat(run(1, "import", desk, "north", "exam", sheet, "--upsert")).contains("may not");
+        Files.writeString(sheet, "student,course,grade\n1,L101,3\n");
+        run(0, "import", desk, "north", "exam", sheet, "--upsert");
+        run(0, "export", desk, "north", "exam", scratch.resolve("out.csv"));
+        assertThat(scratch.resolve("out.csv"))
+                .content()
+                .contains("1,L101,3", "2,L101,6")
+                .hasLineCount(3);
+    }
+
+    @Test
+    void anUpdateOfAllRowsReachesOnlyHers() throws Exception {
+        regradeAll(desk("write exam where course = 'L101'"));
+    }
+
+    @Test
+    @ExpectedToFail("the shell reads every column of the rows that it changes")
+    void anUpdateNeedsOnlyTheColumnsThatItNames() throws Exception {
+        regradeAll(desk(GRADES));
+    }
+
+    @Test
+    void duringAnUpgradeSheOnlyReads() throws Exception {
+        Site site = EarlierRelease.FORMAT_4.unpackEdits(Files.createDirectory(scratch.resolve("old")));
+        try {
+            site.up("south");
+            String token = run(0, "user", "add", site.net(), "south", "ada", "--may", "write student where id = 1");
+            Clerk ada = new Clerk(
+                    http, Addresses.apiUri(NetworkReader.read(site.net()).peer("south")), token.strip());
+            assertThat(ada.rows("SELECT id FROM student")).isEqualTo("[[1]]");
+            assertThat(ada.edit(put("insert", "student", "'id': 99, 'name': 'Di'")))
+                    .startsWith(FORBIDDEN)
+                    .contains("being upgraded");
+        } finally {
+            site.down();
+        }
+    }
+
+    private void regradeAll(Path desk) {
+        run(0, "sql", desk, "north", "BEGIN; UPDATE exam SET grade = 8; UPDATE exam SET grade = grade + 1; COMMIT");
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                .containsExactly("5", "9", "9");
+    }
+
+    private Path desk(String right) throws Exception {
+        Path desk = scratch.resolve("desk");
+        Site.system("cp", "-r", registry.folder, desk);
+        Files.writeString(
+                desk.resolve("secrets/north/token"), clerk("ada", right).token());
+        return desk;
+    }
+}
