@@ -306,6 +306,26 @@ paths:
           description: The status, in every state of the peer.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/attachment:
+    put:
+      operationId: reportAttachment
+      summary: Say how attach is doing, for the status and the metrics
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Attachment"}}}
+      responses:
+        "200":
+          description: It is noted.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endAttachment
+      summary: Say that no database is attached any more
+      responses:
+        "200":
+          description: It is noted.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/offline:
     put:
       operationId: setOffline
@@ -441,6 +461,7 @@ components:
           additionalProperties: false
           properties:
             op: {const: expect}
+            or_merge: {type: boolean}
             table: {type: string}
             key: {$ref: "#/components/schemas/Cells"}
             row: {$ref: "#/components/schemas/Row"}
@@ -577,6 +598,15 @@ components:
       properties:
         count: {type: integer}
         rows: {$ref: "#/components/schemas/Names"}
+    Attachment:
+      type: object
+      required: [sending_lag_seconds, arrival_lag_seconds, held, orphaned, problem]
+      properties:
+        sending_lag_seconds: {type: integer}
+        arrival_lag_seconds: {type: integer}
+        held: {type: integer}
+        orphaned: {type: integer}
+        problem: {type: [string, "null"]}
     Status:
       type: object
       required: [peer, state, waiting_for, definition, behind, ahead, changing, offline, held, placeholders, collisions, orphans, stopped, on_one_disk, lost_with, idle, activity, links]
@@ -596,6 +626,7 @@ components:
         collisions: {$ref: "#/components/schemas/ListedRows"}
         orphans: {$ref: "#/components/schemas/ListedRows"}
         on_one_disk: {type: integer}
+        attachment: {$ref: "#/components/schemas/Attachment"}
         lost_with: {$ref: "#/components/schemas/Names"}
         idle: {type: boolean}
         activity: {type: integer}

@@ -68,8 +68,8 @@ public final class AliasEngine extends ForwardingEngine {
             case Edit.Update(var table, var key, var cells) -> new Edit.Update(table, aliases.meant(key), meant(cells));
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 new Edit.Delete(table, aliases.meant(key), isOnlyExpected);
-            case Edit.Expect(var table, var key, var cells) ->
-                new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells));
+            case Edit.Expect(var table, var key, var cells, var orMerge) ->
+                new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells), orMerge);
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table, aliases.meant(key));
             case Edit.Arrival _, Edit.Author _ -> edit;

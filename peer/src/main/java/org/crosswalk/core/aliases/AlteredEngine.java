@@ -76,8 +76,8 @@ public final class AlteredEngine extends ForwardingEngine {
                 new Edit.Update(table.stored(), key, stored(table, cells));
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 new Edit.Delete(table.stored(), key, isOnlyExpected);
-            case Edit.Expect(var table, var key, var cells) ->
-                new Edit.Expect(table.stored(), key, cells == null ? null : stored(table, cells));
+            case Edit.Expect(var table, var key, var cells, var orMerge) ->
+                new Edit.Expect(table.stored(), key, cells == null ? null : stored(table, cells), orMerge);
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table == null ? null : table.stored(), key);
             case Edit.Author(var rights) -> new Edit.Author(rights.stored());

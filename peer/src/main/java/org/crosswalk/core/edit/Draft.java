@@ -32,6 +32,10 @@ final class Draft {
     /** How the children that its delete has acted on had spelled it. */
     final Set<Value> released = new HashSet<>();
 
+    /** What its author says to have seen, by column; null if that was no row. */
+    @Nullable
+    Map<Integer, Value> seen = Map.of();
+
     boolean isDeleted;
     boolean isDeletedByAction;
     boolean isFilled;

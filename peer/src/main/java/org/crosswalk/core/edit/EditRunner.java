@@ -74,6 +74,13 @@ public final class EditRunner {
         change(draft, null);
     }
 
+    /** Before the first edit. */
+    void noteSeen(Edit.Expect expect) {
+        if (find(plan.rel(expect.table().name()), expect.key()) instanceof Draft draft) {
+            draft.seen = expect.cells();
+        }
+    }
+
     /** If a delete has asked for that, no action may have reached a row that its author did not know of. */
     void requireExpected(List<Edit.Expect> expects) {
         if (!actsOnlyOnExpected) {
@@ -325,6 +332,7 @@ public final class EditRunner {
     /** An upsert names all cells of its row. One that repeats an entered value, with no other waiting behind a hold, is no news. */
     private static boolean isRepeated(Draft draft, @Nullable Image unhidden, int column, Value value) {
         return draft.base != null
+                && (draft.seen != null || draft.base.own() != null)
                 && unhidden != null
                 && draft.values[column].equals(value)
                 && unhidden.values()[column].equals(value)

@@ -75,6 +75,11 @@ public final class Editor implements VisibleRows {
         return (table, key) -> rights.of(table).masked(get(table, key));
     }
 
+    /** Before the first edit. */
+    public void noteSeen(List<Edit.Expect> expects) {
+        expects.stream().filter(Edit.Expect::orMerge).forEach(sheet::noteSeen);
+    }
+
     public void run(Edit typed) {
         if (permission.rights() != null && !(typed instanceof Edit.OfRow)) {
             throw new ForbiddenException("undo; enter the earlier value again");

@@ -85,6 +85,8 @@ final class OwnEvents {
             fill(draft);
             if (draft.base == null || draft.isMoved()) {
                 insert(draft, met.isEmpty() && draft.rel.naming() == null ? hiddenRow(draft.rel, draft.key()) : met);
+            } else if (draft.seen == null && draft.base.own() == null) {
+                insert(draft, List.of());
             } else if (draft.hasTypedAValue()) {
                 update(draft, draft.base, met);
             }
@@ -136,9 +138,7 @@ final class OwnEvents {
         Cell[] cells = new Cell[draft.rel.width];
         for (int c = 0; c < cells.length; c++) {
             if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
-                Tau saw = Tau.max(
-                        Tau.max(saw(base.cells().get(c)), sawInJoined(met, draft, c)),
-                        draft.spelled[c] instanceof Value.Null ? base.winner(c).age() : Tau.NONE);
+                Tau saw = sawInUpdate(draft, base, met, c);
                 cells[c] = cell(
                         draft.spelled[c],
                         own != null ? Cell.Verb.UPDATE : Cell.Verb.CORRECTION,
@@ -166,6 +166,21 @@ final class OwnEvents {
         }
     }
 
+    /** An author who has read another value than shows now replaces only the one that was read. */
+    private Tau sawInUpdate(Draft draft, Image base, List<Image> met, int column) {
+        Value shownValue = base.values()[column];
+        Value seen = draft.seen == null ? Value.NULL : draft.seen.getOrDefault(column, shownValue);
+        Tau winner = base.winner(column).age();
+        if (!seen.equals(shownValue)) {
+            return saw(base.cells().get(column).stream()
+                    .filter(cell -> cell.value().equals(seen) && cell.age().isBefore(winner))
+                    .toList());
+        }
+        return Tau.max(
+                Tau.max(saw(base.cells().get(column)), sawInJoined(met, draft, column)),
+                draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
+    }
+
     /** A moved own row keeps its birth. */
     private void insert(Draft draft, List<Image> met) {
         Rel rel = draft.rel;
@@ -182,7 +197,7 @@ final class OwnEvents {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
                 cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
-            } else if (rel.keyPlace[c] < 0 && draft.base != null) {
+            } else if (rel.keyPlace[c] < 0 && draft.base != null && draft.isMoved()) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
             }
             cells[c] = cells[c] == null && rel.keyPlace[c] < 0 ? laterDefault(draft, c) : cells[c];

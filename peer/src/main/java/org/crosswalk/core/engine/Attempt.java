@@ -53,6 +53,7 @@ final class Attempt {
         }
         List<Change> changes;
         try {
+            editor.noteSeen(accepted.expects());
             accepted.forEachChange(editor, editor::run);
             changes = editor.changes(stamp, accepted.expects());
         } catch (Editor.Refusal refusal) {

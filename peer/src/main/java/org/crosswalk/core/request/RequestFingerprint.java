@@ -37,10 +37,15 @@ final class RequestFingerprint {
                 cells(table, out.octet('u').text(table.name()).values(fitted(table, key)), cells);
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 out.octet(isOnlyExpected ? 'o' : 'd').text(table.name()).values(fitted(table, key));
-            case Edit.Expect(var table, var key, var cells) ->
+            case Edit.Expect(var table, var key, var cells, var orMerge) ->
                 cells == null
-                        ? out.octet('a').text(table.name()).values(fitted(table, key))
-                        : cells(table, out.octet('e').text(table.name()).values(fitted(table, key)), cells);
+                        ? out.octet(orMerge ? 'b' : 'a').text(table.name()).values(fitted(table, key))
+                        : cells(
+                                table,
+                                out.octet(orMerge ? 'm' : 'e')
+                                        .text(table.name())
+                                        .values(fitted(table, key)),
+                                cells);
             case Edit.Undo(var transaction, var table, var key) ->
                 out.octet('z')
                         .text(transaction)

@@ -41,9 +41,12 @@ public final class EditJson {
                 }
                 writeKey(out, table, key);
             }
-            case Edit.Expect(var table, var key, var cells) -> {
+            case Edit.Expect(var table, var key, var cells, var orMerge) -> {
                 out.writeStringField("table", table.name());
                 out.writeStringField("op", "expect");
+                if (orMerge) {
+                    out.writeBooleanField("or_merge", true);
+                }
                 writeKey(out, table, key);
                 if (cells == null) {
                     out.writeNullField("row");

@@ -23,8 +23,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.SSLHandshakeException;
 import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Status;
 import org.crosswalk.model.network.Peer;
@@ -162,6 +164,11 @@ public final class PeerClient {
         return get("/v1/receipt?transaction=" + encoded(transaction) + "&with=" + encoded(String.join(",", with)));
     }
 
+    /** What {@code attach} has last reported, if a database is attached. */
+    public Optional<AttachmentReport> attachment() throws IOException {
+        return Optional.ofNullable(JSON.treeToValue(get("/v1/status").get("attachment"), AttachmentReport.class));
+    }
+
     public void setOffline(boolean offline) throws IOException {
         send("PUT", "/v1/offline", JSON.writeValueAsBytes(Map.of("offline", offline)));
     }
@@ -171,6 +178,15 @@ public final class PeerClient {
         HttpRequest.Builder request = request("/v1/changes");
         return respond(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId))
                 .body();
+    }
+
+    /** The id that the stream of changes has reached once it has every step so far. */
+    public String lastEventId() throws IOException {
+        HttpResponse<InputStream> response = respond(request("/v1/changes").HEAD());
+        var _ = parse(body(response));
+        return response.headers()
+                .firstValue("Last-Event-ID")
+                .orElseThrow(() -> new IOException(peer + " runs an earlier release of Crosswalk"));
     }
 
     /** A zip file of the peer's data as it is now. */

@@ -142,7 +142,8 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
         out.writeEndObject();
     }
 
-    private static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
+    /** The body of a transaction with this id. */
+    public static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
         out.writeStartObject();
         out.writeStringField("id", id);
         out.writeArrayFieldStart("edits");

@@ -57,6 +57,7 @@ public final class Api {
     private List<ApiRoute> routes(Network network, String name, Keeper keeper) {
         Peer peer = network.peer(name);
         StateEndpoints state = new StateEndpoints(peer, keeper);
+        AttachmentEndpoint attachment = new AttachmentEndpoint(keeper.data().path());
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
         PeopleRoutes people = new PeopleRoutes(peer, keyring);
         return List.of(
@@ -76,14 +77,20 @@ public final class Api {
                 people.route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer, keyring)),
                 new ApiRoute("GET", "/", Keyring.Access.NONE, new ConsoleFiles(name)),
                 new ApiRoute("GET", "/console/*", Keyring.Access.NONE, new ConsoleFiles(name)),
-                people.route("GET", "/v1/status", READ, state::status),
+                people.route("GET", "/v1/status", READ, request -> state.status(request, attachment.report())),
                 ApiRoute.sharing("/v1/status"),
                 ApiRoute.withForm("/v1/dependents", state.whenReady(new DependentsEndpoint(peer, keeper))),
                 new ApiRoute("GET", "/v1/clock", READ, _ -> state.clock()),
                 people.route("GET", "/v1/health", READ, _ -> state.health()),
-                new ApiRoute("GET", "/metrics", READ, _ -> completedFuture(MetricsEndpoint.answer(keeper, keyring))),
+                new ApiRoute(
+                        "GET",
+                        "/metrics",
+                        READ,
+                        _ -> completedFuture(MetricsEndpoint.answer(keeper, keyring, attachment.report()))),
                 new ApiRoute("GET", "/v1/revocations", Keyring.Access.NONE, _ -> completedFuture(revocations())),
                 new ApiRoute("GET", "/v1/backup", WRITE, state.whenReady(new BackupEndpoint(keeper))),
+                new ApiRoute("PUT", "/v1/attachment", WRITE, attachment),
+                new ApiRoute("DELETE", "/v1/attachment", WRITE, attachment),
                 new ApiRoute("PUT", "/v1/offline", WRITE, state::offline));
     }
 

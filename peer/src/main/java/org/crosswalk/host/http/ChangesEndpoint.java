@@ -1,11 +1,13 @@
 package org.crosswalk.host.http;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.UnavailableException;
@@ -35,7 +37,11 @@ record ChangesEndpoint(Peer peer, Keeper keeper, Workers keyReader) implements A
             throw failure;
         }
         if (request.isHead()) {
-            return CompletableFuture.completedFuture(Reply.Stream.empty(ChangeStream.TYPE));
+            return instance.read(Engine::lastStep)
+                    .thenApply(last -> new Reply.Stream(
+                            ChangeStream.TYPE,
+                            Map.of("Last-Event-ID", ChangeStream.eventId(instance, last)),
+                            Reply.Stream::end));
         }
         ChangeFilter filter = new ChangeFilter(tables, request.rights());
         String lastId = request.headers().get("Last-Event-ID", "");

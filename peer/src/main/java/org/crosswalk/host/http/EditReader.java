@@ -35,6 +35,7 @@ final class EditReader {
         String transaction = null;
         boolean isOverriding = false;
         boolean isOnlyExpected = false;
+        boolean orMerge = false;
         boolean hasNullRow = false;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
         Map<String, TokenBuffer> early = new HashMap<>();
@@ -45,6 +46,7 @@ final class EditReader {
                 case "transaction" -> transaction = text(in, field);
                 case "overriding" -> isOverriding = flag(in, field);
                 case "only_expected" -> isOnlyExpected = flag(in, field);
+                case "or_merge" -> orMerge = flag(in, field);
                 case "table" -> table = JsonRowReader.table(peer, text(in, field));
                 case "row", "key", "set" -> {
                     if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
@@ -64,6 +66,9 @@ final class EditReader {
         }
         if (isOnlyExpected && !"delete".equals(op)) {
             throw new MalformedException("only a delete takes 'only_expected'");
+        }
+        if (orMerge && !"expect".equals(op)) {
+            throw new MalformedException("only an expect takes 'or_merge'");
         }
         if (transaction != null && table == null && early.isEmpty() && parts.isEmpty()) {
             return new Edit.Undo(transaction, null, List.of());
@@ -86,7 +91,9 @@ final class EditReader {
         if (isOnlyExpected && edit instanceof Edit.Delete delete) {
             return new Edit.Delete(table, delete.key(), true);
         }
-        return hasNullRow && edit instanceof Edit.Expect expect ? new Edit.Expect(table, expect.key(), null) : edit;
+        return edit instanceof Edit.Expect expect
+                ? new Edit.Expect(table, expect.key(), hasNullRow ? null : expect.cells(), orMerge)
+                : edit;
     }
 
     private static Map<Integer, Value> cells(JsonParser in, Table table, String op, String part) throws IOException {

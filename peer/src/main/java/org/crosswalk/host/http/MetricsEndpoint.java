@@ -21,7 +21,9 @@ import java.util.function.ToLongFunction;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.Meters;
+import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.model.api.Status;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /metrics}, for Prometheus. A peer that is never asked pays for nothing but its counters. */
 final class MetricsEndpoint {
@@ -29,9 +31,12 @@ final class MetricsEndpoint {
 
     private MetricsEndpoint() {}
 
-    static Reply answer(Keeper keeper, Keyring keyring) throws IOException {
+    static Reply answer(Keeper keeper, Keyring keyring, @Nullable AttachmentReport attachment) throws IOException {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, snapshots(keeper, keyring));
+        if (attachment != null) {
+            PrometheusTextFormatWriter.create().write(text, snapshots(attachment));
+        }
         return new Reply.Body(
                 200, PrometheusTextFormatWriter.CONTENT_TYPE, Unpooled.wrappedBuffer(text.toByteArray()), Map.of());
     }
@@ -80,6 +85,27 @@ final class MetricsEndpoint {
                 counter("link_received_bytes", "Bytes in frames from neighbours.", meters.bytesIn),
                 counter("link_sent_bytes", "Bytes in frames to neighbours.", meters.bytesOut),
                 counter("failures", "Times that the engine or its store failed.", meters.failures));
+    }
+
+    private static MetricSnapshots snapshots(AttachmentReport report) {
+        return MetricSnapshots.of(
+                gauge(
+                        "attach_stopped",
+                        "1 while attach has a problem, or does not report.",
+                        report.problem() == null ? 0 : 1),
+                gauge(
+                        "attach_sending_lag_seconds",
+                        "How far the peer is behind PostgreSQL.",
+                        report.sendingLagSeconds()),
+                gauge(
+                        "attach_arrival_lag_seconds",
+                        "How far PostgreSQL is behind the peer.",
+                        report.arrivalLagSeconds()),
+                gauge(
+                        "attach_held",
+                        "Commits that the peer refuses, and arrivals that PostgreSQL refuses.",
+                        report.held()),
+                gauge("attach_orphaned", "Updates in PostgreSQL that found their rows deleted.", report.orphaned()));
     }
 
     private static MetricSnapshot gauge(String name, String help, long value) {

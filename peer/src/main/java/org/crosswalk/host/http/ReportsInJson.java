@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.api.Hold;
@@ -95,13 +96,18 @@ final class ReportsInJson {
             boolean failed,
             boolean isBusy,
             boolean namesRows,
-            @Nullable String problem)
+            @Nullable String problem,
+            @Nullable AttachmentReport attachment)
             throws IOException {
         out.writeStartObject();
         out.writeStringField("peer", status.peer());
         out.writeStringField("state", failed ? "failed" : status.state());
         if (problem != null) {
             out.writeStringField("problem", problem);
+        }
+        if (attachment != null) {
+            out.writeFieldName("attachment");
+            AttachmentReport.JSON.writeValue(out, attachment);
         }
         Json.writeStrings(out, "waiting_for", status.waitingFor());
         out.writeStringField("definition", status.definition());

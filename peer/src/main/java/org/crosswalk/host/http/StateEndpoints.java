@@ -12,6 +12,7 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.UnavailableException;
+import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
@@ -41,7 +42,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     }
 
     /** During a long turn it answers as of the last one. */
-    CompletableFuture<Reply> status(Request request) {
+    CompletableFuture<Reply> status(Request request, @Nullable AttachmentReport attachment) {
         Instance instance = keeper.instance();
         return instance.read(Engine::status)
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
@@ -56,7 +57,8 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                                     failure != null && !isBusy,
                                     isBusy,
                                     request.rights() == null,
-                                    problem == null ? null : problem.getMessage()));
+                                    problem == null ? null : problem.getMessage(),
+                                    request.rights() == null ? attachment : null));
                 });
     }
 

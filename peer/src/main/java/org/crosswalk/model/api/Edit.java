@@ -36,8 +36,13 @@ public sealed interface Edit {
      * Changes nothing, but has the transaction refused unless the row had these cells before it began.
      *
      * @param cells null if the row is to be absent
+     * @param orMerge nothing is refused, but the edits of that row do not override what their author has not seen
      */
-    record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) implements Edit {}
+    record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells, boolean orMerge) implements Edit {
+        public Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) {
+            this(table, key, cells, false);
+        }
+    }
 
     /**
      * Changes nothing, and comes last: the time in UTC at which the peer got the request, for columns whose default is the time. No

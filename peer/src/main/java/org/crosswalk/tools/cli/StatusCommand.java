@@ -8,10 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.StatusSurvey;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Lifetime;
+import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,7 +32,9 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        StatusSurvey sweep = StatusSurvey.of(network.folder, network.read());
+        Network definition = network.read();
+        StatusSurvey sweep = StatusSurvey.of(network.folder, definition);
+        var attachments = StatusSurvey.each(sweep.statuses().keySet(), peer -> attachment(definition.peer(peer)));
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
         for (String peer : network.read().peers().keySet()) {
@@ -36,14 +42,25 @@ final class StatusCommand implements Callable<Integer> {
             String problem = sweep.problems().getOrDefault(peer, "");
             String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
             rows.add(
-                    status != null ? row(status, problem, sweep) : List.of(peer, silence, "", "", "", "", "", problem));
+                    status != null
+                            ? row(status, problem, sweep, attachments.getOrDefault(peer, Optional.empty()))
+                            : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
         boolean allReady = reportCertificates()
                 && sweep.problems().isEmpty()
+                && attachments.values().stream().flatMap(Optional::stream).allMatch(report -> report.problem() == null)
                 && sweep.statuses().values().stream()
                         .allMatch(status -> status.state().equals("ready"));
         return allReady ? 0 : 1;
+    }
+
+    private Optional<AttachmentReport> attachment(Peer peer) {
+        try {
+            return PeerClient.reach(network.folder, peer).attachment();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** Returns false if one is revoked. They are renewed together, so one warning of their end does for all. */
@@ -67,7 +84,8 @@ final class StatusCommand implements Callable<Integer> {
         return isNoneRevoked;
     }
 
-    private static List<String> row(Status status, String problem, StatusSurvey sweep) {
+    private static List<String> row(
+            Status status, String problem, StatusSurvey sweep, Optional<AttachmentReport> attachment) {
         List<String> down = status.links().stream()
                 .filter(link -> !link.connected())
                 .map(Status.Link::peer)
@@ -76,6 +94,7 @@ final class StatusCommand implements Callable<Integer> {
         if (!problem.isEmpty() && !status.state().equals("recovering")) {
             notes.add(problem);
         }
+        attachment.ifPresent(report -> notes.add(report.inWords()));
         if (status.changing()) {
             notes.add("following a change");
         }

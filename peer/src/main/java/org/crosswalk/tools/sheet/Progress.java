@@ -15,7 +15,7 @@ public final class Progress {
         this.out = out;
     }
 
-    void show(String activity, long rows, long total) {
+    public void show(String activity, long rows, long total) {
         if (System.nanoTime() - shownNs >= INTERVAL_NS) {
             shownNs = System.nanoTime();
             note(String.format(
@@ -23,7 +23,7 @@ public final class Progress {
         }
     }
 
-    void note(String message) {
+    public void note(String message) {
         out.println(message);
         out.flush();
     }

@@ -51,6 +51,11 @@ class OpenApiTest extends WithConsortium {
         assertThat(get("laptop", "/v1/conflicts?table=grade").path("rows")).hasSize(1);
         assertThat(get("west", "/v1/held").path("held")).hasSize(1);
         assertThat(get("west", "/v1/receipt?transaction=" + held).has("hold")).isTrue();
+        send(
+                "north",
+                "PUT",
+                "/v1/attachment",
+                "{'sending_lag_seconds': 1, 'arrival_lag_seconds': 2, 'held': 0, 'orphaned': 0, 'problem': null}");
         get("north", "/v1/status");
         get("north", "/v1/health");
         get("north", "/v1/clock");

@@ -1,0 +1,1 @@
+CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER, room TEXT);
