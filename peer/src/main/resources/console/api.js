@@ -67,6 +67,8 @@ export async function countRows(table, condition) {
 
 export const why = (table, key) => getByKey('/v1/why', {table, key: JSON.stringify(key)});
 
+export const history = (table, key) => getByKey('/v1/history', {table, key: JSON.stringify(key)});
+
 /** A JavaScript number would round a long id or decimal, and an edit would then hit another row. */
 export const parseJson = text => JSON.parse(text, (_, value, {source}) =>
   typeof value === 'number' && String(value) !== source ? JSON.rawJSON(source) : value);

@@ -1,6 +1,7 @@
-// Where a row came from: its provenance, and every value that reached each cell.
+// Where a row came from: its provenance, every value that reached each cell, and its history.
 import {parseJson, why} from './api.js';
 import {grid, html, note, tag} from './dom.js';
+import {historyOf} from './history.js';
 import {provenance} from './provenance.js';
 import {reason} from './undo.js';
 import {show, showCells, sourcesOf, tableLink} from './values.js';
@@ -26,6 +27,7 @@ export function whyView(network, refresh, table, keyJson) {
         grid(['Column', 'Value', 'State', 'Entered in', 'Why'], sources.map(source => line(source, explanation))),
         html('div', {class: 'drawing'}, draw(explanation)),
       ],
+      await historyOf(table, key),
     ];
   }
 

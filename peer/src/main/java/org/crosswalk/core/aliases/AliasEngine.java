@@ -1,6 +1,7 @@
 package org.crosswalk.core.aliases;
 
 import com.google.common.collect.Maps;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.crosswalk.core.store.Store;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Outcome;
@@ -72,7 +74,7 @@ public final class AliasEngine extends ForwardingEngine {
                 new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells), orMerge);
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table, aliases.meant(key));
-            case Edit.Arrival _, Edit.Author _ -> edit;
+            case Edit.Reason _, Edit.Arrival _, Edit.Author _ -> edit;
         };
     }
 
@@ -143,6 +145,12 @@ public final class AliasEngine extends ForwardingEngine {
     @Override
     public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
         return core.dependents(table, mappings, after);
+    }
+
+    @Override
+    public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
+        return shownHistory(
+                question.about(question.table(), question.key() == null ? null : aliases.meant(question.key())));
     }
 
     @Override

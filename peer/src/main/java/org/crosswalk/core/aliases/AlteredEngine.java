@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Outcome;
@@ -81,7 +83,7 @@ public final class AlteredEngine extends ForwardingEngine {
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table == null ? null : table.stored(), key);
             case Edit.Author(var rights) -> new Edit.Author(rights.stored());
-            case Edit.Arrival _ -> edit;
+            case Edit.Reason _, Edit.Arrival _ -> edit;
         };
     }
 
@@ -158,6 +160,12 @@ public final class AlteredEngine extends ForwardingEngine {
     @Override
     public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
         return core.dependents(table.stored(), mappings, after);
+    }
+
+    @Override
+    public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
+        return shownHistory(question.about(
+                question.table() == null ? null : question.table().stored(), question.key()));
     }
 
     @Override

@@ -1,11 +1,14 @@
 package org.crosswalk.core.aliases;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Receipt;
@@ -26,6 +29,15 @@ abstract class ForwardingEngine implements Engine {
     abstract Hold shown(Hold hold);
 
     abstract @Nullable Loss shown(Loss loss);
+
+    final Optional<Iterator<List<HistoryQuery.Entry>>> shownHistory(HistoryQuery asStored) {
+        return core.history(asStored)
+                .map(found -> Iterators.transform(
+                        found,
+                        some -> some.stream()
+                                .map(entry -> entry.map(this::shown))
+                                .toList()));
+    }
 
     @Override
     public Optional<List<Step>> steps(long after, int limit) {

@@ -1,5 +1,6 @@
 package org.crosswalk.core.boundary;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.function.ToLongFunction;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Premises;
@@ -73,6 +75,11 @@ public interface Engine {
     List<Hold> held(@Nullable String afterCursor, int limit);
 
     Explanation why(Table table, List<Value> key);
+
+    /** Past changes, oldest first, about one row's work at a time. It may take turns in between. Nothing if the peer cannot tell yet. */
+    default Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
+        return Optional.empty();
+    }
 
     Conflicts conflicts(Table table, @Nullable List<Value> afterKey);
 

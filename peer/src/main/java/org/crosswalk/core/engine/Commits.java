@@ -7,12 +7,14 @@ import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.request.Memo;
+import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Signature;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +80,7 @@ final class Commits {
         Tau stamp = done.stamp();
         core.gate.file(done.arrival(), false);
         show.accept(done.arrival().main());
-        log(stamp, done.changes(), done.request().memo());
+        log(stamp, done.changes(), done.request().memo(), done.request().signature());
         core.jobs.fire(
                 firing,
                 core.delivery.outboxes.newRoot(stamp),
@@ -97,11 +99,11 @@ final class Commits {
         Firing firing = core.replay.apply(changes, arrival);
         core.gate.file(arrival, false);
         core.holds.show(List.of(arrival.main()));
-        log(stamp, changes, memo);
+        log(stamp, changes, memo, Signatures.at(stamp.clock(), core.batch));
         core.jobs.fire(firing, core.delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
 
-    void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
+    void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) {
         Encoder entry =
                 new Encoder(96 + 64 * changes.size()).tau(core.meta.lastLogged).number(changes.size());
         for (Change change : changes) {
@@ -112,6 +114,8 @@ final class Commits {
             core.batch.put(Space.REQUEST.key().text(memo.id()), record);
             entry.text(memo.id()).bytes(record);
         }
+        Signatures.put(stamp.clock(), signature, core.batch);
+        Signatures.appendTo(entry, memo != null, signature);
         core.delivery.deposits.log().append(stamp, entry.toBytes());
     }
 }

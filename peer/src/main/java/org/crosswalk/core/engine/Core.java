@@ -33,6 +33,7 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.core.store.Trunk;
 import org.crosswalk.core.tracing.Traced;
+import org.crosswalk.model.api.Signature;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +123,7 @@ final class Core {
     }
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
-        commits.log(stamp, changes, memo);
+        commits.log(stamp, changes, memo, Signature.NONE);
     }
 
     /** Gives the answers that are due, and shows the waves that have become whole. */

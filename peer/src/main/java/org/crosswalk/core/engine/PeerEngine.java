@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.history.Chronicle;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.recovery.Wipe;
@@ -36,6 +38,7 @@ import org.crosswalk.core.tracing.ReceiptSearch;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Premises;
@@ -378,6 +381,11 @@ public final class PeerEngine implements Engine {
     @Override
     public Optional<Dependents> dependents(Table table, Set<String> mappings, @Nullable String after) {
         return Optional.of(new DependentRows(core, plan.rel(table.name()), mappings).after(after));
+    }
+
+    @Override
+    public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
+        return Optional.of(Chronicle.of(core.traced(), question));
     }
 
     @Override

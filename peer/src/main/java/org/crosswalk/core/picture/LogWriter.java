@@ -3,6 +3,7 @@ package org.crosswalk.core.picture;
 import java.util.List;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.request.Memo;
+import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Encoder;
@@ -27,6 +28,7 @@ public final class LogWriter {
         if (memo != null) {
             entry.text(memo.id()).bytes(putAnswer(batch, stamp, memo));
         }
+        Signatures.appendTo(entry, memo != null, Signatures.at(stamp.clock(), batch));
         batch.put(Space.LOG.key().tau(stamp), entry);
     }
 

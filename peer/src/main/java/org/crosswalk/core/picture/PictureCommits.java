@@ -9,6 +9,7 @@ import org.crosswalk.core.request.IdBlocks;
 import org.crosswalk.core.request.IdMaker;
 import org.crosswalk.core.request.Intake;
 import org.crosswalk.core.request.Memo;
+import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Edit;
@@ -92,6 +93,7 @@ final class PictureCommits {
         clock.clock = Math.max(state.clock, coreClock);
         Tau stamp = stamps.forTransaction(wallMs);
         new TypedTransaction(stamp.clock(), sheet.takeEdits(stamp.clock()), accepted.memo()).save(batch);
+        Signatures.put(stamp.clock(), accepted.signature(), batch);
         if (accepted.memo() instanceof Memo memo) {
             var _ = LogWriter.putAnswer(batch, stamp, memo);
         }

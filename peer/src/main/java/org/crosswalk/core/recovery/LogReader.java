@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
@@ -53,7 +54,14 @@ final class LogReader {
                 changes.add(change.at(plan.rels.get(change.head), change.feed, change.edit));
             }
             if (in.hasMore()) {
-                requests.accept(in.text(), in.bytes());
+                String id = in.text();
+                byte[] answer = in.bytes();
+                if (!id.isEmpty()) {
+                    requests.accept(id, answer);
+                }
+            }
+            if (in.hasMore()) {
+                Signatures.put(stamp.clock(), Signatures.read(in), batch);
             }
         });
         return changes;

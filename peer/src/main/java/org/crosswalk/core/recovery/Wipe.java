@@ -15,6 +15,7 @@ public final class Wipe {
             Space.META,
             Space.LOG,
             Space.REQUEST,
+            Space.SIGNATURE,
             Space.ID_BLOCK,
             Space.DEPOSIT,
             Space.LOSS,

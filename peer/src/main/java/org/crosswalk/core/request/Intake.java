@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Signature;
 import org.crosswalk.model.rights.Rights;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,10 @@ public sealed interface Intake {
         /** Known once it has run. */
         public List<Outcome.Generated> generated() {
             return filler.generated();
+        }
+
+        public Signature signature() {
+            return Signatures.in(edits);
         }
 
         /** To be logged with the transaction once that has run, if the request has an id. */

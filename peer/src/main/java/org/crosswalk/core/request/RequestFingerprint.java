@@ -51,7 +51,7 @@ final class RequestFingerprint {
                         .text(transaction)
                         .text(table == null ? "" : table.name())
                         .values(table == null ? key : fitted(table, key));
-            case Edit.Arrival _, Edit.Author _ -> out;
+            case Edit.Reason _, Edit.Arrival _, Edit.Author _ -> out;
         };
     }
 

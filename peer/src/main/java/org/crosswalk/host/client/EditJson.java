@@ -54,6 +54,7 @@ public final class EditJson {
                     ValueJson.writeCells(out, "row", table, cells);
                 }
             }
+            case Edit.Reason _ -> throw new IllegalArgumentException("a reason stands beside the edits");
             case Edit.Author _ -> throw new IllegalArgumentException("only a peer tells whose a request is");
             case Edit.Arrival _ -> throw new IllegalArgumentException("only a peer tells when a request arrived");
             case Edit.Undo(var transaction, var table, var key) -> {

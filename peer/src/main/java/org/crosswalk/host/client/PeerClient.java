@@ -1,6 +1,7 @@
 package org.crosswalk.host.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -143,6 +144,13 @@ public final class PeerClient {
     /** One page, with {@code held} and perhaps {@code next}. */
     public JsonNode held(@Nullable String after, int limit) throws IOException {
         return get("/v1/held?limit=" + limit + (after == null ? "" : "&after=" + encoded(after)));
+    }
+
+    /** One page, with {@code history} and perhaps {@code next}. */
+    public JsonNode history(Map<String, String> parameters) throws IOException {
+        return get(parameters.entrySet().stream()
+                .map(one -> one.getKey() + "=" + encoded(one.getValue()))
+                .collect(joining("&", "/v1/history?", "")));
     }
 
     public JsonNode why(String table, String keyJson) throws IOException {

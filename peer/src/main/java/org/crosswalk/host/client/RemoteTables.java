@@ -19,13 +19,19 @@ import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's tables, read and edited through its API in values instead of JSON.
  *
  * @param patience for how long a transaction is sent again while the peer is busy or its answer is lost
+ * @param reason goes into the history with each transaction
  */
-public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
+public record RemoteTables(
+        Peer peer,
+        PeerClient client,
+        Duration patience,
+        @Nullable String reason) {
     public static final int MAX_EDITS = 100_000;
 
     /** How many ids one call reserves, which keeps the peer's turn short. */
@@ -35,6 +41,14 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
 
     public RemoteTables(Peer peer, PeerClient client) {
         this(peer, client, Duration.ofSeconds(30));
+    }
+
+    public RemoteTables(Peer peer, PeerClient client, Duration patience) {
+        this(peer, client, patience, null);
+    }
+
+    public RemoteTables because(@Nullable String why) {
+        return new RemoteTables(peer, client, patience, why);
     }
 
     public Table table(String name) {
@@ -106,7 +120,7 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
      * UnknownOutcomeException}, nothing is committed.
      */
     public String commit(List<Edit> edits) throws IOException {
-        byte[] request = Json.bytes(out -> write(out, UUID.randomUUID().toString(), edits));
+        byte[] request = Json.bytes(out -> write(out, UUID.randomUUID().toString(), reason, edits));
         long startNs = System.nanoTime();
         boolean mayHaveArrived = false;
         while (true) {
@@ -144,8 +158,15 @@ public record RemoteTables(Peer peer, PeerClient client, Duration patience) {
 
     /** The body of a transaction with this id. */
     public static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
+        write(out, id, null, edits);
+    }
+
+    private static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits) throws IOException {
         out.writeStartObject();
         out.writeStringField("id", id);
+        if (reason != null) {
+            out.writeStringField("reason", reason);
+        }
         out.writeArrayFieldStart("edits");
         for (Edit edit : edits) {
             EditJson.write(out, edit);

@@ -59,6 +59,7 @@ public final class Api {
         StateEndpoints state = new StateEndpoints(peer, keeper);
         AttachmentEndpoint attachment = new AttachmentEndpoint(keeper.data().path());
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
+        HistoryEndpoint history = new HistoryEndpoint(peer, inquiry);
         PeopleRoutes people = new PeopleRoutes(peer, keyring);
         return List.of(
                 people.route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
@@ -67,6 +68,8 @@ public final class Api {
                 people.route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
                 people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
                 people.route("GET", "/v1/held", READ, state.whenReady(state::held)),
+                people.route("GET", "/v1/history", READ, state.whenReady(history)),
+                people.route("POST", "/v1/history", READ, state.whenReady(request -> history.answer(request.asForm()))),
                 people.route("GET", "/v1/why", READ, state.whenReady(state::why)),
                 people.route("POST", "/v1/why", READ, state.whenReady(request -> state.why(request.asForm()))),
                 new ApiRoute("GET", "/v1/conflicts", READ, state.whenReady(state::conflicts)),

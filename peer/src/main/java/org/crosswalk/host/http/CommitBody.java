@@ -28,10 +28,12 @@ record CommitBody(
         @Nullable String id, List<Edit> edits, @Nullable ApiError refusal) {
     static final int MAX_EDITS = RemoteTables.MAX_EDITS;
     static final int MAX_ID_CHARS = 1000;
+    private static final int MAX_REASON_CHARS = 1000;
     private static final String ID_SEPARATOR = "\u001f";
 
     static CommitBody read(byte[] body, Peer peer) throws IOException {
         String id = null;
+        String reason = "";
         List<Edit> edits = List.of();
         AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
         try (JsonParser in = Json.FACTORY.createParser(body)) {
@@ -42,9 +44,11 @@ record CommitBody(
                 in.nextToken();
                 switch (field) {
                     case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
+                    case "reason" -> reason = in.hasToken(JsonToken.VALUE_NULL) ? "" : EditReader.text(in, "reason");
                     case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
                     default ->
-                        throw new MalformedException("unknown field '" + field + "'; the fields are 'id' and 'edits'");
+                        throw new MalformedException(
+                                "unknown field '" + field + "'; the fields are 'id', 'reason' and 'edits'");
                 }
             }
             if (in.nextToken() != null) {
@@ -54,7 +58,16 @@ record CommitBody(
         if (edits.stream().allMatch(Edit.Expect.class::isInstance)) {
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
-        return new CommitBody(id, edits, refusal.get());
+        if (reason.codePointCount(0, reason.length()) > MAX_REASON_CHARS) {
+            throw new MalformedException("'reason' may have up to " + MAX_REASON_CHARS + " characters");
+        }
+        return new CommitBody(
+                id,
+                reason.isBlank()
+                        ? edits
+                        : Stream.concat(edits.stream(), Stream.of(new Edit.Reason(reason)))
+                                .toList(),
+                refusal.get());
     }
 
     /** The same as a person's request. Her ids are her own, so that she can neither get the answer to another's request nor use up its id. */

@@ -48,7 +48,9 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
     private CompletableFuture<Reply> commit(CommitBody transaction, Request request) {
         long startNs = System.nanoTime();
         boolean isPersons = request.rights() != null;
-        int edits = transaction.edits().size() - (isPersons ? 1 : 0);
+        long edits = transaction.edits().stream()
+                .filter(edit -> !(edit instanceof Edit.Author || edit instanceof Edit.Reason))
+                .count();
         return outcome(transaction).thenApply(outcome -> switch (isPersons ? Redaction.outcome(outcome) : outcome) {
             case Outcome.Refused refused
             when refused.code().equals(ForbiddenException.CODE) ->

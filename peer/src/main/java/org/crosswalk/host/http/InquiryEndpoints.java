@@ -59,7 +59,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .orElseThrow(() -> ApiError.malformed("'" + text + "' is not the id of a transaction of this network"));
     }
 
-    private <T> CompletableFuture<T> search(Function<Engine, Search<T>> begin) {
+    <T> CompletableFuture<T> search(Function<Engine, Search<T>> begin) {
         return Readiness.instance(keeper)
                 .read(engine -> new Begun<>(begin.apply(engine), engine, engine.stepSeries()))
                 .thenCompose(this::finish);

@@ -177,7 +177,11 @@ final class ReportsInJson {
     }
 
     static void row(JsonGenerator out, Table table, @Nullable List<Value> row) throws IOException {
-        out.writeFieldName("row");
+        row(out, "row", table, row);
+    }
+
+    static void row(JsonGenerator out, String field, Table table, @Nullable List<Value> row) throws IOException {
+        out.writeFieldName(field);
         if (row == null) {
             out.writeNull();
         } else {

@@ -86,14 +86,18 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         return CompletableFuture.completedFuture(flag("healthy", true));
     }
 
-    CompletableFuture<Reply> held(Request request) {
-        request.allowParameters("limit", "after");
-        String after = request.parameter("after");
+    static int limit(Request request) {
         String asked = request.parameter("limit");
         if (asked != null && !asked.matches("0*[1-9][0-9]{0,17}")) {
             throw ApiError.malformed("'limit' must be a positive whole number");
         }
-        int limit = asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
+        return asked == null ? DEFAULT_PAGE : (int) Math.min(MAX_PAGE, Long.parseLong(asked));
+    }
+
+    CompletableFuture<Reply> held(Request request) {
+        request.allowParameters("limit", "after");
+        String after = request.parameter("after");
+        int limit = limit(request);
         CompletableFuture<List<Hold>> found = request.rights() instanceof Rights rights
                 ? holdsOf(rights, after, limit + 1, new ArrayList<>())
                 : Readiness.instance(keeper).read(engine -> page(engine, after, limit + 1));
@@ -148,7 +152,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     }
 
     /** A held row may have a key that does not fit its columns. */
-    private static List<Value> key(Table table, String json) throws IOException {
+    static List<Value> key(Table table, String json) throws IOException {
         try (JsonParser in = Json.FACTORY.createParser(json)) {
             in.nextToken();
             List<Value> key = JsonRowReader.key(table, JsonRowReader.cells(in, table, Type::fitOrKeep));

@@ -53,6 +53,9 @@ public sealed interface Edit {
     /** Changes nothing, but has the transaction refused if it goes past these rights. The peer adds it after a person's edits, as it does an {@link Arrival}. */
     record Author(Rights rights) implements Edit {}
 
+    /** Changes nothing, but is kept for the history. The peer adds it after the edits, as it does an {@link Arrival}. */
+    record Reason(String text) implements Edit {}
+
     /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
     record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}
 }

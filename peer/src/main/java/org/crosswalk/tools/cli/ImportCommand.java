@@ -87,6 +87,9 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--null", paramLabel = "TEXT", description = "A text that stands for an empty cell, such as n/a.")
     private @Nullable String nullText;
 
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why the rows are changed. The history keeps it.")
+    private @Nullable String reason;
+
     @Override
     public Integer call() throws IOException {
         if (batchRows != null && (batchRows < 1 || batchRows > RemoteTables.MAX_EDITS)) {
@@ -99,7 +102,7 @@ final class ImportCommand implements Callable<Integer> {
         SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText, mode());
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
-        RemoteTables remote = peer.tables();
+        RemoteTables remote = peer.tables().because(reason);
         Import job = new Import(remote, new Import.Plan(upsert, batchRows), progress);
         Thread onCtrlC = new Thread(() -> err.println(job.stop()));
         Runtime.getRuntime().addShutdownHook(onCtrlC);

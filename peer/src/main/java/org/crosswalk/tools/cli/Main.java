@@ -31,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ImportCommand.class,
             ExportCommand.class,
             WhyCommand.class,
+            HistoryCommand.class,
             ArrivedCommand.class,
             HeldCommand.class,
             UndoCommand.class,

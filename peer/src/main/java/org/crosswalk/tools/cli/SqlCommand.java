@@ -41,10 +41,13 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--format", paramLabel = "FORMAT", description = "table (the default), json or csv.")
     private AnswerFormat format = AnswerFormat.TABLE;
 
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why the rows are changed. The history keeps it.")
+    private @Nullable String reason;
+
     @Override
     @SuppressWarnings("SystemConsoleNull") // It is null again without a terminal, since Java 25.
     public Integer call() throws IOException {
-        RemoteTables remote = peer.tables();
+        RemoteTables remote = peer.tables().because(reason);
         Console console = System.console();
         if (sql == null && console != null && console.isTerminal()) {
             Session session = new Session(remote);

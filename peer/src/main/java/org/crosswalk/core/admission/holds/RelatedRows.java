@@ -21,7 +21,7 @@ import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
 /** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
-final class RelatedRows {
+public final class RelatedRows {
     private final Plan plan;
     private final Rows rows;
     private final Visibility visibility;
@@ -30,7 +30,7 @@ final class RelatedRows {
 
     private Map<Value, List<Value>> same = new HashMap<>();
 
-    RelatedRows(Plan plan, Rows rows, Visibility visibility) {
+    public RelatedRows(Plan plan, Rows rows, Visibility visibility) {
         this.plan = plan;
         this.rows = rows;
         this.visibility = visibility;
@@ -38,7 +38,7 @@ final class RelatedRows {
     }
 
     /** {@code seen} are the values whose rows were given before. */
-    void forEach(Row row, Set<Value> seen, Consumer<Row> visitor) {
+    public void forEach(Row row, Set<Value> seen, Consumer<Row> visitor) {
         if (row.rel.isBindings() || mayVoidAFill(row)) {
             for (Value value : seen.contains(row.key.getFirst()) ? List.<Value>of() : everSame(row.key.getFirst())) {
                 seen.add(value);

@@ -1,0 +1,106 @@
+package org.crosswalk.lab.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.model.api.HistoryQuery;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** The scenarios have every kind of mapping and fault, so they judge history too. */
+class ScenarioHistoriesTest {
+    private static final int ONE_IN = 1;
+
+    @TestFactory
+    List<DynamicTest> eachRowsChangesLeadToItsPresent() throws IOException {
+        List<DynamicTest> tests = new ArrayList<>();
+        for (Path file : Scenario.filesIn(Path.of("..", "scenarios"))) {
+            String name = file.getFileName().toString();
+            Scenario scenario = new Scenario(file);
+            if (name.hashCode() % ONE_IN == 0
+                    && scenario.runsOn(Mode.VIRTUAL_TIME)
+                    && scenario.knownGap().isEmpty()) {
+                tests.add(DynamicTest.dynamicTest(name, () -> play(scenario)));
+            }
+        }
+        return tests;
+    }
+
+    private static void play(Scenario scenario) throws IOException {
+        Network network = scenario.virtualNetwork();
+        History steps = new History();
+        EngineBackend backend = new EngineBackend(network, 0, steps);
+        scenario.play(new Story(network), backend, steps, "seed 0", _ -> true);
+        for (Host host : backend.cluster().hosts()) {
+            if (host.isUp() && host.engine().status().state().equals("ready")) {
+                check(host.engine(), network.peer(host.name()));
+            }
+        }
+    }
+
+    private static void check(Engine engine, Peer peer) {
+        var all = entries(engine, null, null, null);
+        for (int i = 0; i < all.size(); i += 1 + all.size() / 5) {
+            assertThat(entries(engine, null, null, all.get(i).cursor())).isEqualTo(all.subList(i + 1, all.size()));
+        }
+        for (Table table : peer.tables().values()) {
+            var ofTable = entries(engine, table, null, null);
+            assertThat(ofTable)
+                    .isEqualTo(all.stream()
+                            .filter(entry -> entry.after().table().name().equals(table.name()))
+                            .toList());
+            Map<List<Value>, List<Value>> rows = new HashMap<>();
+            for (var entry : ofTable) {
+                assertThat(entry.before().row())
+                        .as(
+                                "%s.%s%s before %s",
+                                peer.name(), table.name(), entry.before().key(), entry.transaction())
+                        .isEqualTo(rows.get(entry.before().key()));
+                rows.compute(entry.after().key(), (_, _) -> entry.after().row());
+            }
+            assertThat(rows).as(peer.name() + "." + table.name()).isEqualTo(present(engine, table));
+            ofTable.stream()
+                    .collect(Collectors.groupingBy(entry -> entry.after().key()))
+                    .forEach((key, byTime) ->
+                            assertThat(told(entries(engine, table, key, null))).isEqualTo(told(byTime)));
+        }
+    }
+
+    private static List<String> told(List<HistoryQuery.Entry> entries) {
+        return entries.stream()
+                .map(entry -> entry.transaction() + " " + entry.before().row() + " to "
+                        + entry.after().row())
+                .toList();
+    }
+
+    private static Map<List<Value>, List<Value>> present(Engine engine, Table table) {
+        Map<List<Value>, List<Value>> rows = new HashMap<>();
+        for (var page = engine.rows(table, null, 1000);
+                !page.isEmpty();
+                page = engine.rows(table, page.getLast().key(), 1000)) {
+            page.forEach(row -> rows.put(row.key(), row.row()));
+        }
+        return rows;
+    }
+
+    private static List<HistoryQuery.Entry> entries(Engine engine, Table table, List<Value> key, String after) {
+        List<HistoryQuery.Entry> all = new ArrayList<>();
+        engine.history(new HistoryQuery(table, key, null, Instant.EPOCH, Instant.ofEpochMilli(Long.MAX_VALUE), after))
+                .orElseThrow()
+                .forEachRemaining(all::addAll);
+        return all;
+    }
+}

@@ -1,0 +1,148 @@
+package org.crosswalk.core.history;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.request.Signatures;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.tracing.Traced;
+import org.crosswalk.model.api.HistoryQuery;
+import org.crosswalk.model.api.Signature;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one question. Each element takes about one row's work, and may have no entry. The engine may take turns in between. */
+public final class Chronicle {
+    private final Traced traced;
+    private final HistoryQuery question;
+
+    /** The transaction of the client's cursor. */
+    private final Tau first;
+
+    private Chronicle(Traced traced, HistoryQuery question) {
+        this.traced = traced;
+        this.question = question;
+        first = question.after() == null ? Tau.NONE : Tau.parse(question.after().split("\\.", 2)[0]);
+    }
+
+    /** Oldest first. Throws {@link IllegalArgumentException} for a cursor that no entry can have had. */
+    public static Iterator<List<HistoryQuery.Entry>> of(Traced traced, HistoryQuery question) {
+        Chronicle chronicle = new Chronicle(traced, question);
+        Rel rel = question.table() == null
+                ? null
+                : traced.plan().rel(question.table().name());
+        Iterator<List<HistoryQuery.Entry>> found =
+                rel != null && question.key() != null ? chronicle.ofRow(rel, question.key()) : chronicle.byTime(rel);
+        String after = Strings.nullToEmpty(question.after());
+        return Iterators.transform(found, entries -> {
+            traced.rows().trim();
+            return entries.stream()
+                    .filter(entry -> entry.isChange() && entry.cursor().compareTo(after) > 0)
+                    .toList();
+        });
+    }
+
+    private Iterator<List<HistoryQuery.Entry>> ofRow(Rel rel, List<Value> key) {
+        Past past = new Past(traced, first);
+        return new AbstractIterator<>() {
+            private Past.Moment moment = past.before(first);
+            private Step.Change row = moment.row(rel, key);
+
+            @Override
+            protected @Nullable List<HistoryQuery.Entry> computeNext() {
+                Tau txn = moment.nextChange();
+                if (txn.equals(Tau.NEVER)) {
+                    return endOfData();
+                }
+                Step.Change before = row;
+                moment = past.after(txn);
+                row = moment.row(rel, key);
+                return isAskedFor(txn) ? List.of(entry(txn, new Difference("", before, row))) : List.of();
+            }
+        };
+    }
+
+    private Iterator<List<HistoryQuery.Entry>> byTime(@Nullable Rel only) {
+        Iterator<Tau> transactions = Stream.iterate(
+                        firstFrom(first), txn -> !txn.equals(Tau.NEVER), txn -> firstFrom(txn.next()))
+                .iterator();
+        return Iterators.concat(Iterators.transform(transactions, txn -> {
+            String place = txn.equals(first) && question.after() instanceof String after
+                    ? after.substring(after.indexOf('.') + 1)
+                    : "";
+            return Iterators.transform(
+                    isAskedFor(txn)
+                            ? new Effects(traced, txn, only).from(place)
+                            : Iterators.singletonIterator(List.<Difference>of()),
+                    some -> some.stream().map(one -> entry(txn, one)).toList());
+        }));
+    }
+
+    /** The first transaction that may be asked for. The stamps of earlier releases all come first, whatever their times. */
+    private Tau firstFrom(Tau from) {
+        for (long era : new long[] {0, Tau.FIRST_NEW_CLOCK}) {
+            Tau start = Tau.max(from, stampAt(era, question.since()));
+            Tau end = stampAt(era + 1000, question.until());
+            if (start.isBefore(end) && firstStored(start) instanceof Tau found && found.isBefore(end)) {
+                return found;
+            }
+        }
+        return Tau.NEVER;
+    }
+
+    private static Tau stampAt(long era, Instant time) {
+        return Tau.stamp(Tau.clockAt(time.toEpochMilli()) - Tau.FIRST_NEW_CLOCK + era, 0);
+    }
+
+    private Tau firstStored(Tau from) {
+        Batch batch = traced.rows().batch;
+        if (question.user() == null) {
+            return Tau.min(firstIn(Space.PART, from), firstIn(Space.EDITION_ROW, from));
+        }
+        int self = traced.plan().self;
+        long clock = from.clock() + (Tau.stamp(from.clock(), self).isBefore(from) ? 1 : 0);
+        OptionalLong signed = Signatures.firstFrom(clock, batch);
+        return signed.isPresent() ? Tau.stamp(signed.getAsLong(), self) : Tau.NEVER;
+    }
+
+    private Tau firstIn(Space space, Tau from) {
+        Tau[] found = {Tau.NEVER};
+        traced.rows().batch.scan(space.key(), space.key().tau(from), (key, _) -> {
+            found[0] = Decoder.ofKey(key).tau();
+            return false;
+        });
+        return found[0];
+    }
+
+    private boolean isAskedFor(Tau txn) {
+        Instant time = Instant.ofEpochMilli(txn.wallMs());
+        return !time.isBefore(question.since())
+                && time.isBefore(question.until())
+                && (question.user() == null
+                        || question.user().equals(signature(txn).user()));
+    }
+
+    private Signature signature(Tau txn) {
+        return txn.origin() == traced.plan().self ? Signatures.at(txn.clock(), traced.rows().batch) : Signature.NONE;
+    }
+
+    private HistoryQuery.Entry entry(Tau txn, Difference difference) {
+        return new HistoryQuery.Entry(
+                traced.plan().name(txn),
+                Instant.ofEpochMilli(txn.wallMs()),
+                signature(txn),
+                difference.before(),
+                difference.after(),
+                txn.sortable() + "." + difference.place());
+    }
+}

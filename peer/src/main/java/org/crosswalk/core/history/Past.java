@@ -1,0 +1,112 @@
+package org.crosswalk.core.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.tracing.Traced;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** The visible rows as they were between transactions, from some transaction on. Each item is folded once, when it is first read. */
+final class Past {
+    private final Traced traced;
+    private final Tau from;
+
+    /** By item: its state before each transaction that has an event there, and under {@link Tau#NEVER} its present one. */
+    private final Map<Key, NavigableMap<Tau, State>> timelines = new HashMap<>();
+
+    Past(Traced traced, Tau from) {
+        this.traced = traced;
+        this.from = from;
+    }
+
+    Moment before(Tau txn) {
+        return new Moment(txn);
+    }
+
+    Moment after(Tau txn) {
+        return new Moment(txn.next());
+    }
+
+    boolean hasEvent(Row item, Tau txn) {
+        return timeline(item).containsKey(txn);
+    }
+
+    private NavigableMap<Tau, State> timeline(Row item) {
+        return timelines.computeIfAbsent(item.id, _ -> {
+            NavigableMap<Tau, State> states = new TreeMap<>();
+            traced.rows().reach(item, from);
+            traced.visibility().forEachShown(item, (state, event) -> states.putIfAbsent(event.tau.txn(), state));
+            states.put(Tau.NEVER, traced.visibility().state(item));
+            return states;
+        });
+    }
+
+    /** The items without the transactions from {@code end} on. */
+    final class Moment implements World {
+        private final Tau end;
+        private final Tables tables = new Tables(traced.plan(), this);
+        private Tau nextChange = Tau.NEVER;
+
+        private Moment(Tau end) {
+            this.end = end;
+        }
+
+        /** All that has been read of this moment stays the same until this transaction. */
+        Tau nextChange() {
+            return nextChange;
+        }
+
+        /** It has no row unless one showed under just this key. */
+        Step.Change row(Rel rel, List<Value> key) {
+            Image image = tables.row(rel, key);
+            return new Step.Change(
+                    rel.table, key, image != null && image.at(rel.key).equals(key) ? List.of(image.values()) : null);
+        }
+
+        /** The key of the row that an item showed, or null. Of the items that merge into one row, the first shows it. */
+        @Nullable
+        List<Value> keyShownBy(Row item) {
+            return stateOf(item).live(item.rel) != null
+                            && tables.row(item.rel, item.key) instanceof Image image
+                            && image.parts().getFirst().key().equals(item.key)
+                    ? image.at(item.rel.key)
+                    : null;
+        }
+
+        private State stateOf(Row item) {
+            Map.Entry<Tau, State> next = requireNonNull(timeline(item).ceilingEntry(end));
+            nextChange = Tau.min(nextChange, next.getKey());
+            return next.getValue();
+        }
+
+        @Override
+        public State state(Rel rel, List<Value> key) {
+            return traced.rows().mayHave(rel, key) ? stateOf(traced.rows().get(rel, key)) : State.EMPTY;
+        }
+
+        @Override
+        public List<List<Value>> find(Access access, List<Value> values) {
+            return traced.rows().keys(access, values, this::stateOf);
+        }
+
+        @Override
+        public World before(Tau txn) {
+            return new Moment(txn);
+        }
+    }
+}

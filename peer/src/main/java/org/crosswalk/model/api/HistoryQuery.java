@@ -1,0 +1,47 @@
+package org.crosswalk.model.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A question about past changes. What is null does not limit it.
+ *
+ * @param key only with a table
+ * @param until the first moment that is left out
+ * @param after the cursor of the last entry that the client has
+ */
+public record HistoryQuery(
+        @Nullable Table table,
+        @Nullable List<Value> key,
+        @Nullable String user,
+        Instant since,
+        Instant until,
+        @Nullable String after) {
+
+    /** What one transaction did to one row. Both changes have the same table and key. */
+    public record Entry(
+            String transaction,
+            Instant time,
+            Signature signature,
+            Step.Change before,
+            Step.Change after,
+            String cursor) {
+        /** As somebody sees it who sees each row in this form. */
+        public Entry map(UnaryOperator<Step.Change> form) {
+            return new Entry(transaction, time, signature, form.apply(before), form.apply(after), cursor);
+        }
+
+        public boolean isChange() {
+            return !Objects.equals(before.row(), after.row());
+        }
+    }
+
+    public HistoryQuery about(@Nullable Table otherTable, @Nullable List<Value> otherKey) {
+        return new HistoryQuery(otherTable, otherKey, user, since, until, after);
+    }
+}
