@@ -23,6 +23,7 @@ paths:
               additionalProperties: false
               properties:
                 id: {type: [string, "null"], minLength: 1, maxLength: 1000}
+                reason: {type: [string, "null"], maxLength: 1000, description: "For the history, at this peer alone."}
                 edits: {type: array, minItems: 1, maxItems: 200000, description: Up to 100000 expects and as many other edits., items: {$ref: "#/components/schemas/Edit"}}
       responses:
         "200":
@@ -197,6 +198,54 @@ paths:
               properties:
                 table: {type: string}
                 key: {type: string, description: A key in JSON.}
+      responses:
+        "200": {description: As for GET.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: history
+      summary: List past changes of rows, oldest first
+      parameters:
+        - {name: table, in: query, schema: {type: string}}
+        - name: key
+          in: query
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cells"}}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: since, in: query, description: A date or a time. Without an offset it is UTC., schema: {type: string}}
+        - {name: until, in: query, description: "Up to this time, or to the end of this day.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page, of at most 10000 changes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [history]
+                properties:
+                  next: {type: string}
+                  history:
+                    type: array
+                    items:
+                      type: object
+                      required: [transaction, time, user, reason, table, key, before, after]
+                      properties:
+                        transaction: {type: string}
+                        time: {type: string, format: date-time}
+                        user: {type: [string, "null"]}
+                        reason: {type: [string, "null"]}
+                        table: {type: string}
+                        key: {$ref: "#/components/schemas/Cells"}
+                        before: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
+                        after: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: historyByForm
+      summary: The same, for a key that is too long for an address
+      requestBody:
+        required: true
+        content: {application/x-www-form-urlencoded: {schema: {type: object, additionalProperties: {type: string}}}}
       responses:
         "200": {description: As for GET.}
         default: {$ref: "#/components/responses/Error"}

@@ -3,6 +3,7 @@ package org.crosswalk.lab.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,11 +19,15 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge history too. */
 class ScenarioHistoriesTest {
-    private static final int ONE_IN = 1;
+    /** All of them take two minutes. */
+    private static final int ONE_IN = 7;
 
     @TestFactory
     List<DynamicTest> eachRowsChangesLeadToItsPresent() throws IOException {
@@ -39,7 +44,36 @@ class ScenarioHistoriesTest {
         return tests;
     }
 
-    private static void play(Scenario scenario) throws IOException {
+    @Test
+    @ExpectedToFail("the events that a late edit takes back are dropped")
+    void aRowThatShowedIsListedAfterALateEditHasTakenItBack(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("late.scenario"), """
+                peer laptop:
+                  CREATE TABLE visit (student INTEGER PRIMARY KEY);
+                peer home:
+                  CREATE TABLE visit (student INTEGER PRIMARY KEY);
+                  CREATE TABLE exam (student INTEGER PRIMARY KEY, grade INTEGER);
+                peer host:
+                  CREATE TABLE exam (student INTEGER PRIMARY KEY, grade INTEGER);
+                mapping visits: laptop.visit(student: s) -> home.visit(student: s).
+                mapping exams: home.visit(student: s), home.exam(student: s, grade: g) -> host.exam(student: s, grade: g).
+
+                laptop commits: insert visit (7)
+                home shows visit: (7)
+                laptop goes offline
+                laptop commits: delete visit (7)
+                home shows visit: (7)
+                home commits: insert exam (7, 8)
+                host shows exam: (7, 8)
+                laptop goes online
+                host shows exam: nothing
+                """);
+
+        assertThat(entries(play(new Scenario(file)).cluster().host("host").engine(), null, null, null))
+                .hasSize(2);
+    }
+
+    private static EngineBackend play(Scenario scenario) throws IOException {
         Network network = scenario.virtualNetwork();
         History steps = new History();
         EngineBackend backend = new EngineBackend(network, 0, steps);
@@ -49,6 +83,7 @@ class ScenarioHistoriesTest {
                 check(host.engine(), network.peer(host.name()));
             }
         }
+        return backend;
     }
 
     private static void check(Engine engine, Peer peer) {

@@ -161,7 +161,8 @@ public record RemoteTables(
         write(out, id, null, edits);
     }
 
-    private static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits) throws IOException {
+    private static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits)
+            throws IOException {
         out.writeStartObject();
         out.writeStringField("id", id);
         if (reason != null) {

@@ -50,6 +50,7 @@ class OpenApiTest extends WithConsortium {
                 .hasSize(3);
         assertThat(get("laptop", "/v1/conflicts?table=grade").path("rows")).hasSize(1);
         assertThat(get("west", "/v1/held").path("held")).hasSize(1);
+        assertThat(get("north", "/v1/history").path("history")).isNotEmpty();
         assertThat(get("west", "/v1/receipt?transaction=" + held).has("hold")).isTrue();
         send(
                 "north",
