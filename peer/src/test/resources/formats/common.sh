@@ -36,3 +36,14 @@ pack() {
     rm -f data/*.log data/*/store/LOG*
     jar --create --no-manifest --file "$file" .
 }
+
+# Saves all tables and holds in a folder.
+note() {
+    mkdir "$1"
+    for peer in north south west laptop; do
+        for table in $(sed -n 's/^CREATE TABLE \([a-z]*\).*/\1/p' "network/peers/$peer/schema.sql"); do
+            crosswalk sql "$peer" "SELECT * FROM $table" --format json >"$1/$peer.$table.json"
+        done
+        curl --fail --silent -H "Authorization: Bearer $(cat "network/secrets/$peer/token")" "$(api "$peer")/v1/held" >"$1/$peer.json"
+    done
+}

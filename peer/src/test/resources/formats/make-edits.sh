@@ -3,15 +3,6 @@
 # showed with the laptop away, and once that had come back and made the edits of later.sql.
 source "$(dirname "$0")/common.sh"
 
-note() {
-    mkdir "$1"
-    for peer in north south west laptop; do
-        for table in $(sed -n 's/^CREATE TABLE \([a-z]*\).*/\1/p' "network/peers/$peer/schema.sql"); do
-            crosswalk sql "$peer" "SELECT * FROM $table" --format json >"$1/$peer.$table.json"
-        done
-        curl --fail --silent -H "Authorization: Bearer $(cat "network/secrets/$peer/token")" "$(api "$peer")/v1/held" >"$1/$peer.json"
-    done
-}
 undo() { crosswalk undo "$(sed 's/.*"transaction": *"\([^"]*\)".*/\1/' "$1.json")" && crosswalk wait; }
 course() { echo "course IN (SELECT id FROM course WHERE code = '$1')"; }
 

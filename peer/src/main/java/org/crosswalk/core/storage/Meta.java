@@ -34,6 +34,9 @@ public final class Meta {
 
     public boolean isRecovering;
     public boolean isOffline;
+    /** How many of the {@link Format#MIGRATIONS} the store has had. */
+    public int migrations = Format.MIGRATIONS;
+
     private byte @Nullable [] written;
 
     public Meta(Batch batch) {
@@ -58,6 +61,7 @@ public final class Meta {
             repair = in.tau();
             isRecovering = in.flag();
             isOffline = in.flag();
+            migrations = in.hasMore() ? in.integer() : 0;
         }
     }
 
@@ -85,6 +89,7 @@ public final class Meta {
                 .tau(repair)
                 .flag(isRecovering)
                 .flag(isOffline)
+                .number(migrations)
                 .toBytes();
         if (!Arrays.equals(now, written)) {
             written = now;

@@ -2,10 +2,11 @@ package org.crosswalk.core.storage;
 
 import org.crosswalk.core.store.Encoder;
 
-/** The first byte of every key. DESIGN.md gives the rest of each layout. */
+/** The first byte of every key. */
 public enum Space {
     COUNTER('c'),
     META('m'),
+    MIGRATED_UP_TO('#'),
     LOG('l'),
     REQUEST('q'),
     SIGNATURE('A'),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Goes through more keys than one batch should change, in a store that no turn is using. */
 public final class Chunks {
@@ -19,12 +20,17 @@ public final class Chunks {
     }
 
     public static void forEachChunk(Batch batch, Encoder prefix, Consumer<List<Stored>> visitor) {
+        forEachChunk(batch, prefix, null, visitor);
+    }
+
+    /** Begins after the key that is done, if there is one. */
+    public static void forEachChunk(
+            Batch batch, Encoder prefix, byte @Nullable [] done, Consumer<List<Stored>> visitor) {
         List<Stored> chunk = new ArrayList<>();
         long[] bytes = {0};
         do {
-            Encoder first = chunk.isEmpty()
-                    ? prefix
-                    : new Encoder().raw(chunk.getLast().key()).octet(0);
+            byte[] last = chunk.isEmpty() ? done : chunk.getLast().key();
+            Encoder first = last == null ? prefix : new Encoder().raw(last).octet(0);
             chunk.clear();
             bytes[0] = 0;
             batch.scan(prefix, first, (key, value) -> {

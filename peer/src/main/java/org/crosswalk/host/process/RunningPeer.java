@@ -69,7 +69,7 @@ public final class RunningPeer implements AutoCloseable {
         DataFolder data = DataFolder.open(dataFolder, name);
         Sockets sockets = new Sockets();
         try {
-            if (data.hasEarlierFormat()) {
+            if (data.needsConversion()) {
                 Upgrade.begin(data, network, name, credentials);
             }
             data.tieTo(credentials);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.crosswalk.core.migration.Migrations;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.PrivateFiles;
@@ -136,7 +137,7 @@ public final class DataFolder implements AutoCloseable {
      */
     public void tieTo(Credentials credentials) throws IOException {
         Label label = Label.of(path);
-        Label tied = tied(hasEarlierFormat() ? label.format() : FORMAT, credentials);
+        Label tied = tied(needsConversion() ? label.format() : FORMAT, credentials);
         if (!label.equals(tied)) {
             tied.writeTo(path);
         }
@@ -171,9 +172,9 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Whether the release that wrote its store would still open it. */
-    public boolean hasEarlierFormat() throws IOException {
-        return Label.of(path).format() < FORMAT && Files.exists(store());
+    /** Whether its store is too old to be migrated in place. */
+    public boolean needsConversion() throws IOException {
+        return Label.of(path).needsConversion() && Files.exists(store());
     }
 
     /** Only the first call may make a new store. One that has vanished since may come back, as with a disk that has dropped off. */
@@ -184,6 +185,15 @@ public final class DataFolder implements AutoCloseable {
         }
         RocksStore store = RocksStore.open(store());
         hasHadStore = true;
+        try {
+            // Only today's label keeps an earlier release from misreading the migrated records.
+            if (Label.of(path).format() == FORMAT) {
+                Migrations.run(store);
+            }
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
         return store;
     }
 

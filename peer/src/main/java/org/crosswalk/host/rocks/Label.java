@@ -44,6 +44,11 @@ record Label(int format, String peer, String keys) {
         return new Label(Integer.parseInt(format), fields.getProperty("peer", ""), fields.getProperty("keys", ""));
     }
 
+    /** Whether its store must be replaced by a converted one. */
+    boolean needsConversion() {
+        return format < Format.EARLIEST_IN_PLACE;
+    }
+
     /** With today's format, an earlier release refuses the folder, which it would misread. */
     void writeTo(Path folder) throws IOException {
         PrivateFiles.write(folder.resolve(FILE), "format=" + format + "\npeer=" + peer + "\nkeys=" + keys + "\n");

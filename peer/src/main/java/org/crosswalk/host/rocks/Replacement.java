@@ -39,7 +39,7 @@ record Replacement(Path folder, Path store) {
         if (!Files.exists(converted())) {
             return;
         }
-        if (Label.of(folder).format() < Label.FORMAT) {
+        if (Label.of(folder).needsConversion()) {
             PrivateFiles.deleteAll(converted());
         } else {
             PrivateFiles.sync(folder);

@@ -14,7 +14,8 @@ enum EarlierRelease {
     FORMAT_6("d496f29"),
     FORMAT_7("fc44f179"),
     FORMAT_8("6bd11ff6"),
-    FORMAT_9("0487a0ad");
+    FORMAT_9("0487a0ad"),
+    FORMAT_10("9e88edc5");
 
     private final String commit;
 
@@ -35,6 +36,11 @@ enum EarlierRelease {
     /** What {@code make-deletes.sh} has entered, for format 4 alone. */
     Site unpackDeletes(Path folder) throws IOException {
         return unpack(commit + "-deletes.zip", folder);
+    }
+
+    /** What {@code make-unfinished.sh} has entered, from format 10 on. */
+    Site unpackUnfinished(Path folder) throws IOException {
+        return unpack(commit + "-unfinished.zip", folder);
     }
 
     /** Gives the peers free ports. */
