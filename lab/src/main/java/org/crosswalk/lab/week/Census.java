@@ -1,6 +1,7 @@
 package org.crosswalk.lab.week;
 
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,18 +18,21 @@ final class Census {
     long enteredRows;
 
     private final List<BitSet> visitingCourses;
+    private final List<BitSet> visitingSections;
 
     Census(Registers registers) {
         Consortium consortium = registers.consortium;
         rowsAt = new long[consortium.size()];
         visitingCourses = consortium.campuses().stream().map(_ -> new BitSet()).toList();
+        visitingSections = consortium.campuses().stream().map(_ -> new BitSet()).toList();
         enteredRows = Registers.PROGRAMMES;
         for (Campus campus : consortium.campuses()) {
             visitingCourses(campus).or(registers.numberedCourses(campus));
-            int own = Registers.COURSES
+            int taught = Registers.COURSES * (campus.family().has(SECTIONS) ? 1 + Registers.TERMS : 1);
+            int own = taught
                     + visitingCourses(campus).cardinality()
                     + (campus.family().has(SCALE_TABLE) ? Scale.BANDS : 0);
-            enteredRows += own;
+            enteredRows += campus.isCopy() ? own - taught : own;
             count(campus, own + Registers.PROGRAMMES);
         }
     }
@@ -46,18 +50,28 @@ final class Census {
         enteredRows += rows;
         count(student.home(), rows);
         for (int place = 1; place < route.size(); place++) {
-            count(route.at(place), rows);
-            BitSet known = visitingCourses.get(route.at(place).index());
-            for (Grade grade : grades) {
-                int course = Registers.courseId(student.home(), grade.course());
-                count(route.at(place), known.get(course) ? 0 : 1);
-                known.set(course);
+            Campus host = route.at(place);
+            count(host, rows);
+            if (host.owner() != student.home().index()) {
+                grades.forEach(grade -> countParents(host, student, grade));
             }
         }
         grades.forEach(grade -> gradesByCourse[grade.course()]++);
         gradesByRegistries[route.size()] += grades.size();
         gradesByHops[route.reachFrom(Route.HOME).longestPathHops()] += grades.size();
         gradesOnRings += route.cyclic() ? grades.size() : 0;
+    }
+
+    private void countParents(Campus host, Student student, Grade grade) {
+        countOnce(host, visitingCourses(host), Registers.courseId(student.home(), grade.course()));
+        if (host.family().has(SECTIONS)) {
+            countOnce(host, visitingSections(host), Registers.sectionId(student, grade));
+        }
+    }
+
+    private void countOnce(Campus host, BitSet known, int id) {
+        count(host, known.get(id) ? 0 : 1);
+        known.set(id);
     }
 
     private void count(Campus campus, int rows) {
@@ -72,5 +86,9 @@ final class Census {
     /** The ids of other campuses' courses that have come here with a grade. */
     BitSet visitingCourses(Campus campus) {
         return visitingCourses.get(campus.index());
+    }
+
+    BitSet visitingSections(Campus campus) {
+        return visitingSections.get(campus.index());
     }
 }

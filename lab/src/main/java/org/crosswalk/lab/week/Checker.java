@@ -2,11 +2,13 @@ package org.crosswalk.lab.week;
 
 import static org.crosswalk.lab.week.Family.Trait.COURSE_IDS;
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,12 +33,12 @@ final class Checker {
     final LongAdder checkedHolds = new LongAdder();
 
     private final Registers registers;
-    private final Peers peers;
+    private final Tables tables;
     private final Report report;
 
-    Checker(Registers registers, Peers peers, Report report) {
+    Checker(Registers registers, Tables tables, Report report) {
         this.registers = registers;
-        this.peers = peers;
+        this.tables = tables;
         this.report = report;
     }
 
@@ -51,52 +52,73 @@ final class Checker {
 
     private void campus(Rows rows, Census census) throws IOException {
         Campus campus = rows.campus();
-        List<Student> students = Stream.concat(registers.own(campus).stream(), registers.visitors(campus).stream())
+        List<Student> students = registers.known(campus).stream()
                 .sorted(Comparator.comparingInt(student -> student.id))
                 .toList();
         for (Page<Student> page : Page.split(students, STUDENTS_IN_A_PAGE, student -> Rows.number(student.id))) {
             students(rows, page);
         }
-        List<Integer> courses = IntStream.concat(
-                        IntStream.range(0, Registers.COURSES).map(course -> Registers.courseId(campus, course)),
-                        census.visitingCourses(campus).stream())
-                .sorted()
-                .boxed()
-                .toList();
-        for (Page<Integer> page : Page.split(courses, COURSES_IN_A_PAGE, Rows::code)) {
-            compare(
-                    rows,
-                    rows.words().course(),
-                    "",
-                    "",
-                    page.where(rows.words().code()),
-                    page.items().stream().map(rows::course).toList());
-        }
+        courses(rows, census);
         compare(
                 rows,
-                Schema.CATALOGUE,
+                Joins.none(Schema.CATALOGUE),
                 "",
-                "",
-                "",
-                IntStream.range(0, Registers.PROGRAMMES)
-                        .mapToObj(rows::programme)
-                        .toList());
+                IntStream.range(0, Registers.PROGRAMMES).mapToObj(rows::programme));
         if (rows.has(SCALE_TABLE)) {
             compare(
                     rows,
-                    Schema.SCALE,
+                    Joins.none(Schema.SCALE),
                     "",
-                    "",
-                    "",
-                    IntStream.range(0, Scale.BANDS).mapToObj(rows::scale).toList());
+                    IntStream.range(0, Scale.BANDS).mapToObj(rows::scale));
         }
-        count(rows, rows.words().enrolment(), students, student -> student.route.size());
+        count(
+                rows,
+                rows.words().enrolment(),
+                students.stream().mapToLong(student -> student.route.size()).sum());
         count(
                 rows,
                 rows.words().exam(),
-                students,
-                student -> student.liveGrades().size());
+                students.stream()
+                        .mapToLong(student -> student.liveGrades().size())
+                        .sum());
         holds(campus, students);
+    }
+
+    private void courses(Rows rows, Census census) throws IOException {
+        Family.Words words = rows.words();
+        int first = Registers.courseId(rows.campus(), 0);
+        List<Integer> courses = ids(first, Registers.COURSES, census.visitingCourses(rows.campus()));
+        List<Integer> sections = ids(
+                first * Registers.TERMS, Registers.COURSES * Registers.TERMS, census.visitingSections(rows.campus()));
+        for (Page<Integer> page : Page.split(courses, COURSES_IN_A_PAGE, Rows::code)) {
+            String where = page.where(words.code());
+            compare(
+                    rows,
+                    Joins.none(words.course()),
+                    where,
+                    page.items().stream().map(rows::course));
+            if (rows.has(SECTIONS)) {
+                Set<Integer> parents = Set.copyOf(page.items());
+                compare(
+                        rows,
+                        Joins.ofSection(rows.campus().family()),
+                        where,
+                        sections.stream()
+                                .filter(id -> parents.contains(id / Registers.TERMS))
+                                .map(id -> joined(
+                                        rows.section(id), Map.of(words.code(), Rows.code(id / Registers.TERMS)))));
+            }
+        }
+        if (rows.has(SECTIONS)) {
+            count(rows, Schema.SECTION, sections.size());
+        }
+    }
+
+    private static List<Integer> ids(int firstOwn, int own, BitSet visiting) {
+        return IntStream.concat(IntStream.range(firstOwn, firstOwn + own), visiting.stream())
+                .sorted()
+                .boxed()
+                .toList();
     }
 
     private void students(Rows rows, Page<Student> page) throws IOException {
@@ -114,26 +136,21 @@ final class Checker {
                 if (rows.has(COURSE_IDS)) {
                     exam.put(words.code(), Rows.code(Registers.courseId(student.home(), grade.course())));
                 }
+                if (rows.has(SECTIONS)) {
+                    exam.put("term", Rows.term(Registers.sectionId(student, grade)));
+                }
                 exams.add(exam);
             }
         }
         compare(
                 rows,
-                words.student(),
-                "",
-                "",
+                Joins.none(words.student()),
                 page.where(words.number()),
-                page.items().stream().map(rows::student).toList());
-
-        String columns = rows.has(STUDENT_IDS) ? ", s." + words.number() : "";
-        String joins = rows.has(STUDENT_IDS) ? " JOIN " + words.student() + " s ON s.id = t.student" : "";
-        String where = page.where(rows.has(STUDENT_IDS) ? "s." + words.number() : "t.student");
-        compare(rows, words.enrolment(), columns, joins, where, enrolments);
-        if (rows.has(COURSE_IDS)) {
-            columns += ", c." + words.code();
-            joins += " JOIN " + words.course() + " c ON c.id = t.course";
-        }
-        compare(rows, words.exam(), columns, joins, where, exams);
+                page.items().stream().map(rows::student));
+        Family family = rows.campus().family();
+        String where = page.where(Joins.number(family));
+        compare(rows, Joins.ofEnrolment(family), where, enrolments.stream());
+        compare(rows, Joins.ofExam(family), where, exams.stream());
     }
 
     private static Map<String, Object> joined(Map<String, Object> row, Map<String, Object> more) {
@@ -142,20 +159,17 @@ final class Checker {
         return all;
     }
 
-    private void compare(
-            Rows rows, String table, String moreColumns, String joins, String where, List<Map<String, Object>> expected)
-            throws IOException {
-        JsonNode result = query(rows, "SELECT t.*" + moreColumns + " FROM " + table + " t" + joins + where);
+    private void compare(Rows rows, Joins joins, String where, Stream<Map<String, Object>> model) throws IOException {
+        List<Map<String, Object>> expected = model.toList();
+        JsonNode result = query(rows, "SELECT t.*" + joins.names() + joins.from() + where);
         for (String difference : Comparison.differences(expected, result)) {
-            report.fault(rows.campus().name() + "." + table + " " + difference);
+            report.fault(rows.campus().name() + "." + joins.table() + " " + difference);
         }
         checkedRows.add(expected.size());
     }
 
     /** A row that no range or join finds, such as an orphan, still shows in its table's count. */
-    private void count(Rows rows, String table, List<Student> students, Function<Student, Integer> rowsOfOne)
-            throws IOException {
-        long expected = students.stream().mapToLong(rowsOfOne::apply).sum();
+    private void count(Rows rows, String table, long expected) throws IOException {
         long found =
                 query(rows, "SELECT count(*) FROM " + table).at("/rows/0/0").asLong();
         if (found != expected) {
@@ -173,7 +187,7 @@ final class Checker {
             }
         }
         checkedHolds.add(expected.size());
-        peers.held(campus.index()).forEach((transaction, hold) -> {
+        tables.held(campus.index()).forEach((transaction, hold) -> {
             if (!expected.remove(transaction) || !hold.path("reason").asText().equals("check")) {
                 report.fault(campus.name() + " holds " + hold);
             }
@@ -182,6 +196,6 @@ final class Checker {
     }
 
     private JsonNode query(Rows rows, String sql) throws IOException {
-        return peers.at(rows.campus().index()).query(List.of(sql)).path(0);
+        return tables.query(rows.campus().index(), sql);
     }
 }

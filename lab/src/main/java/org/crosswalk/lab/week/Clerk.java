@@ -14,7 +14,7 @@ final class Clerk {
     static final int TRIES = 40;
 
     /** An edit that is undone before a registry shows it might rightly never show, and could not be timed. */
-    private static final int REST_SECONDS = 10;
+    static final int REST_SECONDS = 10;
 
     private final Registers registers;
     private final RandomGenerator random;
@@ -52,6 +52,10 @@ final class Clerk {
     }
 
     private void attempt(Kind kind, int attempt, int room) {
+        if (rows.campus().isCopy()) {
+            lecture(kind, attempt);
+            return;
+        }
         Student student = any(registers.own(rows.campus()), random);
         if (student == null) {
             return;
@@ -68,21 +72,43 @@ final class Clerk {
         }
     }
 
+    /** A lecturer enters grades for the campus's own students whom the laptop has for certain, and corrects any. */
+    private void lecture(Kind kind, int attempt) {
+        if (kind == Kind.CORRECTION_AWAY) {
+            correctVisitor();
+        } else if (kind == Kind.NEW_GRADE) {
+            Student student = any(registers.visitors(rows.campus()), random);
+            if (student != null && rows.ids().isHomeOf(student) && !student.moved && !student.grades.isEmpty()) {
+                enterGrade(student, attempt);
+            }
+        }
+    }
+
     /** A sheet stays with one course until it gets hard to find students who have not taken it. */
     private void enterGrade(Student student, int attempt) {
         if (attempt >= TRIES / 4) {
             course = registers.habits.popularity().draw(random);
         }
         Grade earlier = student.grade(course);
-        if (earlier != null && !(earlier.deleted && earlier.restsUntil <= second)) {
+        int place = student.route.placeOf(rows.campus().index());
+        if (earlier != null && !(earlier.deleted && earlier.restsUntil <= second && place == Route.HOME)) {
             return;
         }
         student.grades.remove(earlier);
-        int score = Intake.score(student.route, Route.HOME, random.nextInt(Scale.BANDS), random);
-        Grade grade = new Grade(course, score, Route.HOME);
-        grade.restsUntil = second + REST_SECONDS;
+        int score = Intake.score(student.route, place, random.nextInt(Scale.BANDS), random);
+        Grade grade = new Grade(course, score, place);
+        grade.sitting = (byte) (earlier == null ? 0 : (earlier.sitting + 1) % Grade.SITTINGS);
         student.grades.add(grade);
-        transaction.add(Kind.NEW_GRADE, Edit.insert(rows.words().exam(), rows.exam(student, grade)), student);
+        Edit insert = Edit.insert(rows.words().exam(), rows.exam(student, grade));
+        if (place == Route.HOME) {
+            grade.restsUntil = second + REST_SECONDS;
+            transaction.add(Kind.NEW_GRADE, insert, student);
+        } else {
+            grade.restsUntil = Grade.FOR_THE_REST_OF_THE_RUN;
+            grade.stays = true;
+            grade.onItsWay = true;
+            transaction.add(Kind.NEW_GRADE, insert, student.route.reachFrom(place));
+        }
     }
 
     private void correct(Student student) {
@@ -96,7 +122,7 @@ final class Clerk {
 
     private void correctVisitor() {
         Student student = any(registers.visitors(rows.campus()), random);
-        if (student == null || !rows.campus().family().hasNaturalKeys()) {
+        if (student == null || !rows.campus().family().correctsVisitors()) {
             return;
         }
         Grade grade = Corrections.takeSettledGrade(student, random);
@@ -110,7 +136,12 @@ final class Clerk {
 
     private void delete(Student student) {
         Grade grade = restedGrade(student);
-        if (grade != null && !grade.enteredTwice && student.liveGrades().size() > 1) {
+        if (grade != null
+                && !grade.stays
+                && student.liveGrades().stream()
+                                .filter(other -> !other.onItsWay)
+                                .count()
+                        > 1) {
             grade.restsUntil = second + REST_SECONDS;
             grade.deleted = true;
             transaction.add(Kind.DELETE, Edit.delete(rows.words().exam(), rows.examKey(student, grade)), student);

@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class Commits {
     @SuppressWarnings("ArrayRecordComponent")
     private record Call(
+            String path,
             byte[] body,
             long startNanos,
-            CompletableFuture<Transaction.Answer> answer,
+            CompletableFuture<JsonNode> answer,
             @Nullable Consumer<String> onRefusal) {}
 
     private static final int CONNECTIONS = 64;
@@ -64,8 +65,12 @@ final class Commits {
     }
 
     static byte[] body(String id, List<Edit> edits) {
+        return json(Map.of("id", id, "edits", edits));
+    }
+
+    private static byte[] json(Map<String, Object> fields) {
         try {
-            return Peers.JSON.writeValueAsBytes(Map.of("id", id, "edits", edits));
+            return Peers.JSON.writeValueAsBytes(fields);
         } catch (JsonProcessingException problem) {
             throw new UncheckedIOException(problem);
         }
@@ -73,7 +78,27 @@ final class Commits {
 
     /** With an {@code onRefusal}, a 409 is told to it and is not final: the transaction is sent again for some minutes. */
     CompletableFuture<Transaction.Answer> post(byte[] body, @Nullable Consumer<String> onRefusal) {
-        Call call = new Call(body, System.nanoTime(), new CompletableFuture<>(), onRefusal);
+        return call("/v1/transactions", body, onRefusal)
+                .thenApply(json -> new Transaction.Answer(
+                        json.path("transaction").asText(), json.path("stamp").asText()));
+    }
+
+    /** Asks for all these placeholders in one query, with the same patience. */
+    CompletableFuture<Void> lookUp(List<Lookup> lookups) {
+        if (lookups.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        byte[] body =
+                json(Map.of("sql", lookups.stream().map(lookup -> lookup.sql).toList()));
+        return call("/v1/query", body, null).thenAccept(json -> {
+            for (int index = 0; index < lookups.size(); index++) {
+                lookups.get(index).take(json.path("results").path(index));
+            }
+        });
+    }
+
+    private CompletableFuture<JsonNode> call(String path, byte[] body, @Nullable Consumer<String> onRefusal) {
+        Call call = new Call(path, body, System.nanoTime(), new CompletableFuture<>(), onRefusal);
         attempt(call);
         return call.answer();
     }
@@ -87,7 +112,7 @@ final class Commits {
             }
             Channel channel = acquired.getNow();
             channel.attr(CALL).set(call);
-            var _ = channel.writeAndFlush(endpoint.request(HttpMethod.POST, "/v1/transactions", call.body()))
+            var _ = channel.writeAndFlush(endpoint.request(HttpMethod.POST, call.path(), call.body()))
                     .addListener((ChannelFutureListener) written -> {
                         if (!written.isSuccess()) {
                             hangUp(channel);
@@ -126,10 +151,7 @@ final class Commits {
             Call call = context.channel().attr(CALL).getAndSet(null);
             var _ = pool.release(context.channel());
             if (status == 200) {
-                call.answer()
-                        .complete(new Transaction.Answer(
-                                json.path("transaction").asText(),
-                                json.path("stamp").asText()));
+                call.answer().complete(json);
             } else if (status == 503 || status == 429) {
                 retry(call, new String(content, UTF_8));
             } else if (status == 409

@@ -20,15 +20,29 @@ final class Consortium {
     private static final int MAPPINGS_FOR_300_PEERS = 2000;
     private static final int DEALS = 300;
 
+    private final boolean surrogate;
+    private final int homes;
     private final Partnerships partnerships;
     private final Reach everyone;
     private final List<Campus> campuses;
     private final BitSet lettered = new BitSet();
 
-    Consortium(int peers, long seed) {
+    /**
+     * In the standard week the last peer is a laptop with students of its own, who all visit the largest campus. In the
+     * surrogate week half of the peers are lecturers' laptops, one for each campus.
+     */
+    Consortium(int peers, long seed, boolean surrogate) {
+        this.surrogate = surrogate;
+        homes = surrogate ? peers / 2 : peers;
         RandomGenerator random = new SplittableRandom(seed);
-        int mappings = Math.ceilDiv(peers * MAPPINGS_FOR_300_PEERS, 300);
-        partnerships = new Partnerships(peers, Math.ceilDiv(mappings - (peers - 1), 3), random);
+        int mappings = Math.ceilDiv(homes * MAPPINGS_FOR_300_PEERS, 300);
+        int links = Math.ceilDiv(mappings - (homes - 1), 3) + peers - homes;
+        List<Partnerships.Link> ofLaptops = surrogate
+                ? IntStream.range(0, homes)
+                        .mapToObj(campus -> new Partnerships.Link(campus, homes + campus))
+                        .toList()
+                : List.of(new Partnerships.Link(peers - 1, LARGEST));
+        partnerships = new Partnerships(peers - ofLaptops.size(), ofLaptops, links, random);
         everyone = Reach.among(IntStream.range(0, peers).toArray(), LARGEST, partnerships);
 
         // Which family a hub gets moves the shares of the mappings, so deal until they are what the workload states.
@@ -46,15 +60,22 @@ final class Consortium {
         campuses.forEach(campus -> lettered.set(campus.index(), campus.family().scale() == Scale.LETTER));
     }
 
-    private static List<Campus> deal(int peers, RandomGenerator random) {
+    private List<Campus> deal(int peers, RandomGenerator random) {
         List<Family> families = new ArrayList<>();
-        for (int index = 0; index < peers - 1; index++) {
-            families.add(Family.ALL.get(index % Family.ALL.size()));
+        for (int index = 0; index < (surrogate ? homes : peers - 1); index++) {
+            Family family = Family.ALL.get(index % Family.ALL.size());
+            families.add(surrogate ? family.withSurrogates() : family);
         }
         Collections.shuffle(families.subList(LARGEST + 1, families.size()), random);
         List<Campus> dealt = new ArrayList<>();
         families.forEach(family -> dealt.add(new Campus(dealt.size(), "c%03d".formatted(dealt.size()), family)));
-        dealt.add(new Campus(dealt.size(), "laptop", Family.CLASSIC));
+        if (surrogate) {
+            for (Campus owner : List.copyOf(dealt)) {
+                dealt.add(new Campus(dealt.size(), owner.name() + "_laptop", owner.family(), owner.index()));
+            }
+        } else {
+            dealt.add(new Campus(dealt.size(), "laptop", Family.CLASSIC));
+        }
         return dealt;
     }
 
@@ -71,7 +92,9 @@ final class Consortium {
     private List<Rule> rules(List<Campus> dealt) {
         List<Rule> rules = new ArrayList<>();
         for (Partnerships.Link link : partnerships.links()) {
-            rules.addAll(Rules.ofPartnership(dealt.get(link.from()), dealt.get(link.to())));
+            Campus from = dealt.get(link.from());
+            Campus to = dealt.get(link.to());
+            rules.addAll(to.isCopy() ? new LaptopRules(from, to).all() : Rules.ofPartnership(from, to));
         }
         for (Campus campus : dealt.subList(LARGEST + 1, dealt.size())) {
             rules.add(Rules.catalogue(dealt.get(everyone.sender(campus.index())), campus));
@@ -93,6 +116,16 @@ final class Consortium {
 
     Campus laptop() {
         return campuses.getLast();
+    }
+
+    /** How many peers have students of their own. They come first. */
+    int homes() {
+        return homes;
+    }
+
+    /** In the surrogate week. */
+    int laptopOf(int campus) {
+        return homes + campus;
     }
 
     Partnerships partnerships() {

@@ -31,7 +31,7 @@ final class Corrections {
         }
         int away = random.nextInt(1, student.route.size());
         Campus rival = student.route.at(away);
-        Grade grade = rival.family().hasNaturalKeys() && !closed.get(rival.index())
+        Grade grade = rival.family().correctsVisitors() && !closed.get(rival.index())
                 ? takeSettledGrade(student, random)
                 : null;
         if (grade == null) {

@@ -71,7 +71,7 @@ record Description(Report report) {
     void traffic(Traffic traffic, int seconds) {
         Mix mix = traffic.mix;
         long edits = mix.total();
-        long transactions = traffic.singles + traffic.sheets.getCount();
+        long transactions = traffic.transactions;
         long corrections = mix.of(Kind.CORRECTION) + mix.of(Kind.CORRECTION_AWAY);
         long records = mix.of(Kind.REGISTRATION) + mix.of(Kind.ENROLMENT) + mix.of(Kind.STUDENT_UPDATE);
         report.property(
@@ -95,6 +95,23 @@ record Description(Report report) {
                         .formatted(
                                 mix.of(Kind.FAN_OUT), range(traffic.fanOuts.derivedRows), range(traffic.fanOuts.hops)),
                 "one in 10 s, to 2,000 or more");
+    }
+
+    /** What the surrogate week adds to the load. */
+    void surrogates(Traffic traffic, Consortium consortium) {
+        long[] onLaptops = Arrays.copyOfRange(traffic.editsAt, consortium.homes(), consortium.size());
+        report.figure(
+                "edits on laptops",
+                "%s, on %d of %d"
+                        .formatted(
+                                percent(Arrays.stream(onLaptops).sum(), traffic.mix.total()),
+                                Arrays.stream(onLaptops)
+                                        .filter(edits -> edits > 0)
+                                        .count(),
+                                onLaptops.length));
+        for (Kind kind : List.of(Kind.RESOLUTION, Kind.WITHDRAWAL)) {
+            report.figure(kind.label, count(traffic.mix.of(kind)));
+        }
     }
 
     private static String range(IntSummaryStatistics values) {

@@ -7,8 +7,10 @@ import static org.crosswalk.lab.week.Family.Trait.EXAMINER;
 import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.NO_BONUS;
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,6 +21,8 @@ record Family(String name, Words words, Scale scale, Set<Trait> traits) {
         STUDENT_IDS,
         /** Courses have a local surrogate id, and their code is UNIQUE. */
         COURSE_IDS,
+        /** Every table has a local surrogate id, and an exam belongs to a section of its course. */
+        SECTIONS,
         FACULTY_ON_EXAM,
         CREDITS_ON_EXAM,
         /** A CHECK refuses more than full marks. */
@@ -57,8 +61,15 @@ record Family(String name, Words words, Scale scale, Set<Trait> traits) {
         return traits.contains(trait);
     }
 
-    /** Whether a clerk can name a visitor's exam without looking up a placeholder. */
-    boolean hasNaturalKeys() {
-        return !has(STUDENT_IDS) && !has(COURSE_IDS);
+    /** The same family as the surrogate week has it. */
+    Family withSurrogates() {
+        Set<Trait> more = EnumSet.of(STUDENT_IDS, COURSE_IDS, SECTIONS);
+        more.addAll(traits);
+        return new Family(name, words, scale, more);
+    }
+
+    /** Whether its clerks correct visitors' exams. Only those of the surrogate week look up placeholders to do so. */
+    boolean correctsVisitors() {
+        return has(SECTIONS) || (!has(STUDENT_IDS) && !has(COURSE_IDS));
     }
 }

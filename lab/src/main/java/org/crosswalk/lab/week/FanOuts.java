@@ -70,7 +70,7 @@ final class FanOuts {
         int changed = 0;
         for (Student student : registers.own(course.home())) {
             Grade grade = student.grade(course.index());
-            if (grade != null && !grade.deleted) {
+            if (grade != null && !grade.deleted && !grade.onItsWay) {
                 transaction.students.add(student);
                 reaches.add(student.route.reachFrom(Route.HOME));
                 changed += examCopies(student.route);

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One student's result in one course of the home campus. There are millions, so the fields are small. */
 final class Grade {
+    static final int SITTINGS = 8;
     static final int NEVER = Integer.MIN_VALUE;
     static final int FOR_THE_REST_OF_THE_RUN = Integer.MAX_VALUE;
 
@@ -26,8 +27,14 @@ final class Grade {
     /** A deleted grade is remembered until the end of the run, so that it is not entered again at once. */
     boolean deleted;
 
-    /** Another campus has entered this row too, so deleting it at home would not remove it. */
-    boolean enteredTwice;
+    /** Home does not delete it, since another peer has entered this row, or has given an id to it or to its parents. */
+    boolean stays;
+    /** A laptop has entered it during this run, so its campus may not have it yet. */
+    boolean onItsWay;
+    /** How often it had been deleted before, modulo {@link #SITTINGS}. */
+    byte sitting;
+    /** One bit for each place at which the exam has been given a real id. */
+    byte numberedAt;
 
     /** The second of this run until which clerks leave the grade alone. */
     int restsUntil = NEVER;

@@ -16,16 +16,20 @@ final class Intake {
         return generate(plan, Habits.STANDARD);
     }
 
-    /** Admits students until the registries show the planned number of rows. */
+    /** Admits students until the registries show the planned number of rows. Every lecturer's laptop gets at least one. */
     static Registers generate(Plan plan, Habits habits) {
         Registers registers = new Registers(plan, habits);
         RandomGenerator random = new SplittableRandom(plan.seed()).split();
-        Zipf homes = new Zipf(plan.peers(), SKEW);
+        int campuses = registers.consortium.homes();
+        Zipf homes = new Zipf(campuses, SKEW);
         Census census = new Census(registers);
-        int dealtInTurn = FEWEST_STUDENTS * plan.peers();
+        int dealtInTurn = FEWEST_STUDENTS * campuses;
         for (int id = 0; id < dealtInTurn || census.visibleRows < plan.rows(); id++) {
-            int home = id < dealtInTurn ? id % plan.peers() : homes.draw(random);
-            Student student = registers.register(registers.routes.draw(home, random));
+            int home = id < dealtInTurn ? id % campuses : homes.draw(random);
+            Route route = plan.surrogate() && id < campuses
+                    ? registers.routes.home(home).with(registers.consortium.laptopOf(home))
+                    : registers.routes.draw(home, random);
+            Student student = registers.register(route);
             int grades = random.nextInt(habits.mostGrades() + 1);
             while (student.grades.size() < grades) {
                 int course = habits.popularity().draw(random);

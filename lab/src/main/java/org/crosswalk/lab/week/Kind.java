@@ -11,7 +11,8 @@ enum Kind {
     STUDENT_UPDATE("student updates", 0.05),
     CATALOGUE("catalogue edits", 0),
     FAN_OUT("changes of credits", 0),
-    RESOLUTION("resolutions", 0);
+    RESOLUTION("real ids given", 0),
+    WITHDRAWAL("undos of real ids", 0);
 
     final String label;
     final double share;

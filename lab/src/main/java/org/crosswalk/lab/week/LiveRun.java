@@ -73,6 +73,9 @@ final class LiveRun {
 
             report.heading("The load that was sent");
             new Description(report).traffic(traffic, options.seconds);
+            if (registers.plan.surrogate()) {
+                new Description(report).surrogates(traffic, registers.consortium);
+            }
             report.heading("Timings");
             timings(verdict);
             readers.finish(this::mayBeAbsent, report);
@@ -101,7 +104,7 @@ final class LiveRun {
         if (audit != null) {
             audit.start();
         }
-        Schedule schedule = new Schedule(Habits.STANDARD, options.rate, random);
+        Schedule schedule = new Schedule(registers, options.rate, random);
         long start = System.nanoTime();
         for (int second = 0; second < options.seconds; second++) {
             for (Trouble trouble : troubles) {

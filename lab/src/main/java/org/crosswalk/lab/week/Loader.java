@@ -1,6 +1,7 @@
 package org.crosswalk.lab.week;
 
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,7 +28,10 @@ final class Loader {
         Parallel second = new Parallel();
         for (Campus campus : registers.consortium.campuses()) {
             Rows rows = new Rows(registers, campus);
-            first.add(() -> commit(campus, "courses", courses(rows)));
+            List<Edit> courses = courses(rows);
+            if (!courses.isEmpty()) {
+                first.add(() -> commit(campus, "courses", courses));
+            }
             second.add(() -> students(rows));
         }
         first.run(registers.consortium.size());
@@ -36,8 +40,12 @@ final class Loader {
 
     static List<Edit> courses(Rows rows) {
         List<Edit> edits = new ArrayList<>();
-        for (int course = 0; course < Registers.COURSES; course++) {
-            edits.add(Edit.insert(rows.words().course(), rows.course(Registers.courseId(rows.campus(), course))));
+        for (int course = 0; !rows.campus().isCopy() && course < Registers.COURSES; course++) {
+            int id = Registers.courseId(rows.campus(), course);
+            edits.add(Edit.insert(rows.words().course(), rows.course(id)));
+            for (int term = 0; rows.has(SECTIONS) && term < Registers.TERMS; term++) {
+                edits.add(Edit.insert(Schema.SECTION, rows.section(id * Registers.TERMS + term)));
+            }
         }
         for (int band = 0; rows.has(SCALE_TABLE) && band < Scale.BANDS; band++) {
             edits.add(Edit.insert(Schema.SCALE, rows.scale(band)));

@@ -59,7 +59,7 @@ final class Numbering {
         Grade grade = Corrections.takeSettledGrade(student, random);
         if (grade != null) {
             grade.set(Corrections.scoreUnlike(student.route, place, random, grade.score()), place);
-            grade.enteredTwice = true;
+            grade.stays = true;
             Edit edit = Edit.insert(rows.words().exam(), rows.exam(student, grade));
             transaction.add(Kind.RESOLUTION, edit, student.route.reachFrom(place));
             collisions++;

@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Who sends students to whom: regional rings of six campuses, tied together through hubs. The last peer is a laptop of
- * the largest campus.
+ * Who sends students to whom: regional rings of six campuses, tied together through hubs. The peers after the campuses
+ * are laptops, each with one partner.
  */
 final class Partnerships {
     static final int RING = 6;
@@ -22,15 +22,14 @@ final class Partnerships {
     private final List<List<Integer>> rings = new ArrayList<>();
     private final int[] ringOf;
 
-    Partnerships(int peers, int wantedLinks, RandomGenerator random) {
-        int campuses = peers - 1;
-        for (int peer = 0; peer < peers; peer++) {
+    Partnerships(int campuses, List<Link> ofLaptops, int wantedLinks, RandomGenerator random) {
+        for (int peer = 0; peer < campuses + ofLaptops.size(); peer++) {
             onward.add(new ArrayList<>());
             partners.add(new BitSet());
         }
         ringOf = new int[campuses];
         layRings(random);
-        add(campuses, 0);
+        ofLaptops.forEach(link -> add(link.from(), link.to()));
 
         Zipf hubs = new Zipf(campuses, Consortium.SKEW);
         for (int ring = 1; ring < rings.size(); ring++) {

@@ -20,7 +20,7 @@ import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 
 /** The peers' public API, by campus. */
-final class Peers implements AutoCloseable {
+final class Peers implements Tables, AutoCloseable {
     static final ObjectMapper JSON = new ObjectMapper();
     static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
@@ -85,8 +85,13 @@ final class Peers implements AutoCloseable {
         return activity;
     }
 
-    /** Every hold at the campus, by its transaction. */
-    Map<String, JsonNode> held(int campus) throws IOException {
+    @Override
+    public JsonNode query(int campus, String sql) throws IOException {
+        return at(campus).query(List.of(sql)).path(0);
+    }
+
+    @Override
+    public Map<String, JsonNode> held(int campus) throws IOException {
         Map<String, JsonNode> holds = new HashMap<>();
         String after = null;
         do {

@@ -3,7 +3,11 @@ package org.crosswalk.lab.week;
 import java.util.List;
 
 /** What a network is generated from. Peers are dealt to the hosts in turn, so that each host gets its share of hubs. */
-record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort) {
+record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort, boolean surrogate) {
+    Plan(int peers, long rows, long seed, List<String> hosts, int firstPort) {
+        this(peers, rows, seed, hosts, firstPort, false);
+    }
+
     String host(Campus campus) {
         return hosts.get(campus.index() % hosts.size());
     }

@@ -79,18 +79,15 @@ final class Readers {
 
     static String transcript(Family family, Student student) {
         Family.Words words = family.words();
-        return ("SELECT s.name, c.%s, c.title, e.%s, e.taken_on FROM %s s JOIN %s e ON e.student = s.%s"
-                        + " JOIN %s c ON c.%s = e.course WHERE s.%s = '%s' ORDER BY e.taken_on, c.title")
-                .formatted(
-                        words.code(),
-                        words.grade(),
-                        words.student(),
-                        words.exam(),
-                        family.has(STUDENT_IDS) ? "id" : words.number(),
-                        words.course(),
-                        family.has(COURSE_IDS) ? "id" : words.code(),
-                        words.number(),
-                        Rows.number(student.id));
+        Joins joins = Joins.ofExam(family);
+        if (!family.has(STUDENT_IDS)) {
+            joins = joins.and("%s s ON s.%s = t.student".formatted(words.student(), words.number()), "t.student");
+        }
+        if (!family.has(COURSE_IDS)) {
+            joins = joins.course(family, "t");
+        }
+        return "SELECT s.name, c.title, t.%s, t.taken_on%s%s WHERE s.%s = '%s' ORDER BY t.taken_on, c.title"
+                .formatted(words.grade(), joins.names(), joins.from(), words.number(), Rows.number(student.id));
     }
 
     private synchronized void succeed(long nanos) {

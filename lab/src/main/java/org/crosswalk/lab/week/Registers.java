@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 /** The model: what the consortium's registries should say, once everything has arrived. */
 final class Registers {
     static final int COURSES = 400;
+    /** In the surrogate week, a course has a section in each term. */
+    static final int TERMS = 2;
+
     static final int PROGRAMMES = 50;
 
     final Plan plan;
@@ -26,6 +29,7 @@ final class Registers {
     private final List<List<Student>> own = new ArrayList<>();
     private final List<List<Student>> visitors = new ArrayList<>();
     private final List<BitSet> numberedCourses = new ArrayList<>();
+    private final List<BitSet> numberedSections = new ArrayList<>();
 
     Registers(Plan plan) {
         this(plan, Habits.STANDARD);
@@ -34,18 +38,23 @@ final class Registers {
     Registers(Plan plan, Habits habits) {
         this.plan = plan;
         this.habits = habits;
-        consortium = new Consortium(plan.peers(), plan.seed());
+        consortium = new Consortium(plan.peers(), plan.seed(), plan.surrogate());
         routes = new Routes(consortium);
         creditChanges = new int[plan.peers() * COURSES];
         for (int campus = 0; campus < plan.peers(); campus++) {
             own.add(new ArrayList<>());
             visitors.add(new ArrayList<>());
             numberedCourses.add(new BitSet());
+            numberedSections.add(new BitSet());
         }
     }
 
     static int courseId(Campus home, int course) {
-        return home.index() * COURSES + course;
+        return home.owner() * COURSES + course;
+    }
+
+    static int sectionId(Student student, Grade grade) {
+        return courseId(student.home(), grade.course()) * TERMS + (student.id + grade.course()) % TERMS;
     }
 
     Student register(Route route) {
@@ -85,5 +94,9 @@ final class Registers {
     /** The other campuses' courses that this one has entered under ids of its own. */
     BitSet numberedCourses(Campus campus) {
         return numberedCourses.get(campus.index());
+    }
+
+    BitSet numberedSections(Campus campus) {
+        return numberedSections.get(campus.index());
     }
 }

@@ -12,10 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Keeps the model between the steps of a benchmark. The consortium is not stored, since the plan fixes it. */
 final class RegistersFile {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private RegistersFile() {}
 
@@ -29,14 +30,15 @@ final class RegistersFile {
             out.writeLong(plan.seed());
             out.writeUTF(String.join(",", plan.hosts()));
             out.writeInt(plan.firstPort());
+            out.writeBoolean(plan.surrogate());
             out.writeInt(registers.runs);
             for (int[] counters : List.of(registers.programmeEditions, registers.creditChanges)) {
                 for (int counter : counters) {
                     out.writeInt(counter);
                 }
             }
-            for (Campus campus : registers.consortium.campuses()) {
-                byte[] numbered = registers.numberedCourses(campus).toByteArray();
+            for (BitSet rows : numbered(registers)) {
+                byte[] numbered = rows.toByteArray();
                 out.writeInt(numbered.length);
                 out.write(numbered);
             }
@@ -61,21 +63,28 @@ final class RegistersFile {
                     in.readLong(),
                     in.readLong(),
                     List.of(in.readUTF().split(",", -1)),
-                    in.readInt()));
+                    in.readInt(),
+                    in.readBoolean()));
             registers.runs = in.readInt();
             for (int[] counters : List.of(registers.programmeEditions, registers.creditChanges)) {
                 for (int index = 0; index < counters.length; index++) {
                     counters[index] = in.readInt();
                 }
             }
-            for (Campus campus : registers.consortium.campuses()) {
-                registers.numberedCourses(campus).or(BitSet.valueOf(in.readNBytes(in.readInt())));
+            for (BitSet rows : numbered(registers)) {
+                rows.or(BitSet.valueOf(in.readNBytes(in.readInt())));
             }
             for (int left = in.readInt(); left > 0; left--) {
                 readStudent(in, registers);
             }
             return registers;
         }
+    }
+
+    private static List<BitSet> numbered(Registers registers) {
+        return registers.consortium.campuses().stream()
+                .flatMap(campus -> Stream.of(registers.numberedCourses(campus), registers.numberedSections(campus)))
+                .toList();
     }
 
     private static void write(Student student, DataOutput out) throws IOException {
@@ -92,7 +101,9 @@ final class RegistersFile {
             out.writeShort(grade.course());
             out.writeByte(grade.score());
             out.writeByte(grade.enteredAt());
-            out.writeBoolean(grade.enteredTwice);
+            out.writeBoolean(grade.stays);
+            out.writeByte(grade.sitting);
+            out.writeByte(grade.numberedAt);
             out.writeBoolean(grade.held != null);
             if (grade.held != null) {
                 out.writeByte(grade.held.score);
@@ -114,7 +125,9 @@ final class RegistersFile {
         student.numberedAt = in.readByte();
         for (int left = in.readShort(); left > 0; left--) {
             Grade grade = new Grade(in.readShort(), in.readByte(), in.readByte());
-            grade.enteredTwice = in.readBoolean();
+            grade.stays = in.readBoolean();
+            grade.sitting = in.readByte();
+            grade.numberedAt = in.readByte();
             if (in.readBoolean()) {
                 grade.held = new Grade.Held(in.readByte(), in.readByte());
                 grade.held.transaction = in.readUTF();

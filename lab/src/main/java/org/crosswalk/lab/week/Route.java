@@ -82,6 +82,15 @@ final class Route {
         return reaches[place];
     }
 
+    /** The way of an edit that stays with one campus and its laptop. */
+    Reach reachAmongCopies(Campus origin) {
+        int[] copies = IntStream.concat(IntStream.of(origin.index()), Arrays.stream(campuses))
+                .filter(campus -> consortium.campus(campus).owner() == origin.owner())
+                .distinct()
+                .toArray();
+        return Reach.among(copies, 0, consortium.partnerships());
+    }
+
     boolean cyclic() {
         return cyclic;
     }

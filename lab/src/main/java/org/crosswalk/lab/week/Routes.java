@@ -56,6 +56,9 @@ final class Routes {
 
     private Route branch(Route route, int place, RandomGenerator random) {
         List<Integer> onward = consortium.partnerships().onward(route.at(place).index());
+        if (onward.isEmpty()) {
+            return route;
+        }
         int campus = onward.get(random.nextInt(onward.size()));
         return route.canBranchTo(campus) ? route.with(campus) : route;
     }

@@ -5,11 +5,13 @@ import static org.crosswalk.lab.week.Family.Trait.COURSE_IDS;
 import static org.crosswalk.lab.week.Family.Trait.CREDITS_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.EXAMINER;
 import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The model's facts in the shape of one campus: what its clerks enter, and what its tables should show. */
 record Rows(Registers registers, Campus campus) {
@@ -44,6 +46,10 @@ record Rows(Registers registers, Campus campus) {
         return "K" + (10_000_000 + courseId);
     }
 
+    static String term(int sectionId) {
+        return sectionId % Registers.TERMS == 0 ? "2025 autumn" : "2026 spring";
+    }
+
     static String name(Student student) {
         return GIVEN_NAMES.get((student.id + student.nameChanges) % GIVEN_NAMES.size()) + " "
                 + SURNAMES.get(student.id % SURNAMES.size());
@@ -59,15 +65,16 @@ record Rows(Registers registers, Campus campus) {
 
     Map<String, Object> programme(int index) {
         String title = "Joint programme " + index + ", edition " + (1 + registers.programmeEditions[index]);
-        return Map.of("code", "P" + index, "title", title);
+        return withId(() -> ids().programme(index), Map.of("code", "P" + index, "title", title));
     }
 
     Map<String, Object> scale(int band) {
-        return Map.of("letter", Scale.LETTER.show(Scale.middle(band)), "points", Scale.middle(band));
+        return withId(
+                () -> band, Map.of("letter", Scale.LETTER.show(Scale.middle(band)), "points", Scale.middle(band)));
     }
 
     Map<String, Object> courseKey(int courseId) {
-        return Map.of(has(COURSE_IDS) ? "id" : words().code(), courseReference(courseId));
+        return Map.of(has(COURSE_IDS) ? "id" : words().code(), ids().course(courseId));
     }
 
     Map<String, Object> course(int courseId) {
@@ -80,12 +87,22 @@ record Rows(Registers registers, Campus campus) {
         return row;
     }
 
+    Map<String, Object> section(int sectionId) {
+        return Map.of(
+                "id",
+                ids().section(sectionId),
+                "course",
+                ids().course(sectionId / Registers.TERMS),
+                "term",
+                term(sectionId));
+    }
+
     int credits(int courseId) {
         return 1 + (courseId + registers.creditChanges[courseId]) % 30;
     }
 
     Map<String, Object> studentKey(Student student) {
-        return Map.of(has(STUDENT_IDS) ? "id" : words().number(), studentReference(student));
+        return Map.of(has(STUDENT_IDS) ? "id" : words().number(), ids().student(student));
     }
 
     Map<String, Object> student(Student student) {
@@ -100,27 +117,48 @@ record Rows(Registers registers, Campus campus) {
             row.put("faculty", known ? faculty(student) : PLACEHOLDER);
         }
         if (has(ADVISER)) {
-            row.put("adviser", place == Route.HOME ? staff(student.id) : PLACEHOLDER);
+            row.put("adviser", ids().isHomeOf(student) ? staff(student.id) : PLACEHOLDER);
         }
         return row;
     }
 
     Map<String, Object> enrolment(Student student, int place) {
-        return Map.of(
-                "student",
-                studentReference(student),
-                "campus",
-                student.route.at(place).name());
+        return withId(
+                () -> ids().enrolment(student, place),
+                Map.of(
+                        "student",
+                        ids().student(student),
+                        "campus",
+                        student.route.at(place).name()));
     }
 
+    /** A placeholder in it is looked up before the transaction is sent. */
     Map<String, Object> examKey(Student student, Grade grade) {
-        int courseId = Registers.courseId(student.home(), grade.course());
-        return Map.of("student", studentReference(student), "course", courseReference(courseId));
+        if (!has(SECTIONS)) {
+            return examParents(student, grade);
+        }
+        Object id = ids().exam(student, grade);
+        return Map.of("id", id.equals(PLACEHOLDER) ? Lookup.exam(campus.family(), student, grade) : id);
+    }
+
+    private Map<String, Object> examParents(Student student, Grade grade) {
+        return has(SECTIONS)
+                ? Map.of(
+                        "student",
+                        ids().student(student),
+                        "section",
+                        ids().section(Registers.sectionId(student, grade)))
+                : Map.of(
+                        "student",
+                        ids().student(student),
+                        "course",
+                        ids().course(Registers.courseId(student.home(), grade.course())));
     }
 
     Map<String, Object> exam(Student student, Grade grade) {
         int place = student.route.placeOf(campus.index());
-        Map<String, Object> row = new LinkedHashMap<>(examKey(student, grade));
+        Map<String, Object> row =
+                new LinkedHashMap<>(withId(() -> ids().exam(student, grade), examParents(student, grade)));
         row.put(words().grade(), campus.family().scale().show(grade.scoreAt(student.route, place)));
         row.put("taken_on", "2026-06-" + (10 + grade.course() % 20));
         if (has(FACULTY_ON_EXAM)) {
@@ -130,25 +168,23 @@ record Rows(Registers registers, Campus campus) {
             row.put("credits", credits(Registers.courseId(student.home(), grade.course())));
         }
         if (has(EXAMINER)) {
-            row.put("examiner", place == Route.HOME ? staff(grade.course()) : PLACEHOLDER);
+            row.put("examiner", ids().isHomeOf(student) ? staff(grade.course()) : PLACEHOLDER);
         }
         return row;
     }
 
-    private Object studentReference(Student student) {
-        if (!has(STUDENT_IDS)) {
-            return number(student.id);
-        }
-        int place = student.route.placeOf(campus.index());
-        return place == Route.HOME || (student.numberedAt & (1 << place)) != 0 ? student.id : PLACEHOLDER;
+    Ids ids() {
+        return new Ids(registers, campus);
     }
 
-    private Object courseReference(int courseId) {
-        if (!has(COURSE_IDS)) {
-            return code(courseId);
+    /** In the surrogate week every row has an id. */
+    private Map<String, Object> withId(Supplier<Object> id, Map<String, Object> row) {
+        if (!has(SECTIONS)) {
+            return row;
         }
-        boolean own = courseId / Registers.COURSES == campus.index();
-        return own || registers.numberedCourses(campus).get(courseId) ? courseId : PLACEHOLDER;
+        Map<String, Object> whole = new LinkedHashMap<>(row);
+        whole.put("id", id.get());
+        return whole;
     }
 
     private static String staff(int index) {

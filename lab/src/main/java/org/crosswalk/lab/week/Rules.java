@@ -6,6 +6,7 @@ import static org.crosswalk.lab.week.Family.Trait.CREDITS_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.EXAMINER;
 import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
 import java.util.ArrayList;
@@ -36,9 +37,9 @@ final class Rules {
         return new Rule(
                 rules.name("catalogue"),
                 List.of(rules.from.atom(Schema.CATALOGUE, columns)),
-                List.of(rules.to.atom(Schema.CATALOGUE, columns)),
+                List.of(rules.to.atom(Schema.CATALOGUE, rules.to.inventedId(), columns)),
                 false,
-                Invents.NOTHING);
+                invents(rules.to.has(SECTIONS), false));
     }
 
     /** Every enrolment travels with the student, so that the receiver knows where the grades go next. */
@@ -109,6 +110,7 @@ final class Rules {
                     "taken_on: taken",
                     has(FACULTY_ON_EXAM) ? facultyColumn : "",
                     has(CREDITS_ON_EXAM) ? credits : ""));
+            atoms.addAll(section());
             atoms.add(course("title: title" + (has(CREDITS_ON_EXAM) ? "" : ", " + credits)));
             if (has(STUDENT_IDS) || (faculty && !has(FACULTY_ON_EXAM))) {
                 atoms.add(student(has(FACULTY_ON_EXAM) ? "" : facultyColumn));
@@ -118,6 +120,7 @@ final class Rules {
 
         List<String> gradeAlone(String grade) {
             List<String> atoms = new ArrayList<>(List.of(exam(grade)));
+            atoms.addAll(section());
             if (has(COURSE_IDS)) {
                 atoms.add(course(""));
             }
@@ -133,16 +136,28 @@ final class Rules {
         }
 
         String enrolment(String where) {
-            return atom(words().enrolment(), "student: " + studentKey(), "campus: " + where);
+            return atom(words().enrolment(), inventedId(), "student: " + studentKey(), "campus: " + where);
         }
 
         private String course(String more) {
             return atom(words().course(), has(COURSE_IDS) ? "id: " + courseKey() : "", words().code() + ": code", more);
         }
 
+        private List<String> section() {
+            return has(SECTIONS)
+                    ? List.of(atom(Schema.SECTION, "id: " + role + "_section", "course: " + courseKey(), "term: term"))
+                    : List.of();
+        }
+
+        /** A head must name an id even if nothing refers to it. */
+        String inventedId() {
+            return has(SECTIONS) && role.equals("to") ? "id: _" : "";
+        }
+
         private String exam(String grade, String... more) {
-            String key = "student: " + studentKey() + ", course: " + courseKey();
-            return atom(words().exam(), key, words().grade() + ": " + grade, join(more));
+            String key = "student: " + studentKey()
+                    + (has(SECTIONS) ? ", section: " + role + "_section" : ", course: " + courseKey());
+            return atom(words().exam(), inventedId(), key, words().grade() + ": " + grade, join(more));
         }
 
         String atom(String table, String... columns) {

@@ -52,6 +52,10 @@ final class RunOptions {
             description = "Record every step and some reads, and check that none is split or breaks a constraint.")
     boolean audit;
 
+    boolean suitTheSurrogateWeek() {
+        return !audit && laptopEdits == 0 && resolvedCells == 0;
+    }
+
     List<Trouble> troubles(Trouble.Stage stage) throws IOException, InterruptedException {
         List<Trouble> troubles = new ArrayList<>();
         if (resolvedCells > 0) {

@@ -17,7 +17,9 @@ final class Schedule {
         HOLD,
         LIFT,
         CATALOGUE,
-        FAN_OUT
+        FAN_OUT,
+        REAL_IDS,
+        WITHDRAWAL
     }
 
     record Slot(long dueNanos, Job job, int size) {
@@ -27,16 +29,19 @@ final class Schedule {
     }
 
     private static final double HELD_TRANSACTIONS = 0.001;
+    private static final double GIVINGS_FOR_AN_EDIT = 0.01;
     private static final int FIRST_LIFT_SECOND = 5;
     private static final int FAN_OUT_EVERY_SECONDS = 10;
 
     private final Habits habits;
+    private final boolean surrogate;
     private final int rate;
     private final RandomGenerator random;
     private final Map<Job, Double> owed = new EnumMap<>(Job.class);
 
-    Schedule(Habits habits, int rate, RandomGenerator random) {
-        this.habits = habits;
+    Schedule(Registers registers, int rate, RandomGenerator random) {
+        habits = registers.habits;
+        surrogate = registers.plan.surrogate();
         this.rate = rate;
         this.random = random;
     }
@@ -56,6 +61,11 @@ final class Schedule {
         int singlesSoFar = slots.stream().mapToInt(Slot::size).sum();
         fill(slots, second, Job.SINGLE, habits.inSingles() * rate - singlesSoFar);
         fill(slots, second, Job.SHEET, (1 - habits.inSingles()) * rate);
+        if (surrogate) {
+            // These come on top of the rate. Half are withdrawn, and half stand at the end.
+            fill(slots, second, Job.REAL_IDS, GIVINGS_FOR_AN_EDIT * rate);
+            fill(slots, second, Job.WITHDRAWAL, GIVINGS_FOR_AN_EDIT * rate / 2);
+        }
         slots.sort(Comparator.comparingLong(Slot::dueNanos));
         return slots;
     }

@@ -7,6 +7,7 @@ import static org.crosswalk.lab.week.Family.Trait.EXAMINER;
 import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.NO_BONUS;
 import static org.crosswalk.lab.week.Family.Trait.SCALE_TABLE;
+import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 /** The schema.sql of a family. */
 final class Schema {
     static final String CATALOGUE = "programme";
+    static final String SECTION = "section";
     static final String SCALE = "grade_scale";
 
     private static final String FACULTY = "faculty VARCHAR(40) NOT NULL";
@@ -25,11 +27,19 @@ final class Schema {
     static String of(Family family) {
         Family.Words words = family.words();
         String student = "student " + reference(family.has(STUDENT_IDS), words.student(), words.number());
+        boolean sections = family.has(SECTIONS);
+        String id = only(sections, "id INTEGER PRIMARY KEY");
+        String identifies = sections ? "UNIQUE" : "PRIMARY KEY";
+        String course = "course " + reference(family.has(COURSE_IDS), words.course(), words.code());
         return "-- The " + family.name() + " family.\n"
-                + table(CATALOGUE, "code VARCHAR(12) PRIMARY KEY", "title TEXT NOT NULL")
+                + table(CATALOGUE, key(sections, "code"), "title TEXT NOT NULL")
                 + only(
                         family.has(SCALE_TABLE),
-                        table(SCALE, "letter VARCHAR(1) PRIMARY KEY", "points INTEGER NOT NULL UNIQUE"))
+                        table(
+                                SCALE,
+                                id,
+                                "letter VARCHAR(1) " + only(sections, "NOT NULL ") + identifies,
+                                "points INTEGER NOT NULL UNIQUE"))
                 + table(
                         words.student(),
                         key(family.has(STUDENT_IDS), words.number()),
@@ -42,17 +52,24 @@ final class Schema {
                         key(family.has(COURSE_IDS), words.code()),
                         "title TEXT NOT NULL",
                         only(!family.has(CREDITS_ON_EXAM), CREDITS))
-                + table(words.enrolment(), student, "campus VARCHAR(12) NOT NULL", "PRIMARY KEY (student, campus)")
+                + only(sections, table(SECTION, id, course, "term VARCHAR(12) NOT NULL", "UNIQUE (course, term)"))
+                + table(
+                        words.enrolment(),
+                        id,
+                        student,
+                        "campus VARCHAR(12) NOT NULL",
+                        identifies + " (student, campus)")
                 + table(
                         words.exam(),
+                        id,
                         student,
-                        "course " + reference(family.has(COURSE_IDS), words.course(), words.code()),
+                        sections ? "section " + reference(true, SECTION, "id") : course,
                         grade(family),
                         "taken_on DATE NOT NULL",
                         only(family.has(FACULTY_ON_EXAM), FACULTY),
                         only(family.has(CREDITS_ON_EXAM), CREDITS),
                         only(family.has(EXAMINER), "examiner VARCHAR(80) NOT NULL"),
-                        "PRIMARY KEY (student, course)");
+                        identifies + (sections ? " (student, section)" : " (student, course)"));
     }
 
     private static String grade(Family family) {

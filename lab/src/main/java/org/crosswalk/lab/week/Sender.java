@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Sends transactions without waiting for their answers. One may have to queue behind another about the same student, or
@@ -34,17 +35,20 @@ final class Sender {
     synchronized CompletableFuture<Void> send(Transaction transaction, long dueNanos, Lane lane) {
         String id = run + ++sent;
         transaction.dueNanos = dueNanos;
-        byte[] body = Commits.body(id, transaction.edits);
-        CompletableFuture<Void> done = new CompletableFuture<>();
+        CompletableFuture<Void> done = transaction.done;
         unanswered.put(id, done);
-        CompletableFuture<?>[] earlier = transaction.students.stream()
-                .map(latest::get)
+        CompletableFuture<?>[] earlier = Stream.concat(
+                        transaction.students.stream().map(latest::get),
+                        Stream.ofNullable(transaction.undone).map(undone -> undone.done))
                 .filter(previous -> previous != null && !previous.isDone())
                 .toArray(CompletableFuture<?>[]::new);
         transaction.students.forEach(student -> latest.put(student, done));
+        Commits commits = peers.commits(transaction.origin);
         lane.underWay.incrementAndGet();
         var _ = CompletableFuture.allOf(earlier)
-                .thenCompose(_ -> peers.commits(transaction.origin).post(body, insists ? faultOnce(transaction) : null))
+                .thenCompose(_ -> commits.lookUp(transaction.lookups))
+                .thenCompose(
+                        _ -> commits.post(Commits.body(id, transaction.edits), insists ? faultOnce(transaction) : null))
                 .thenAccept(answer -> {
                     long now = System.nanoTime();
                     transaction.answeredNanos = now;

@@ -9,6 +9,8 @@ import java.util.random.RandomGenerator;
 
 /** Turns the schedule's slots into transactions, and counts what it made. It never looks at a peer or a clock. */
 final class Traffic {
+    private static final int ONE_ON_A_LAPTOP_IN = 8;
+
     /** The campuses at which no clerk works just now. */
     final BitSet closed = new BitSet();
 
@@ -16,6 +18,7 @@ final class Traffic {
     final FanOuts fanOuts;
     final long[] editsAt;
     final IntSummaryStatistics sheets = new IntSummaryStatistics();
+    long transactions;
     long singles;
     long conflicts;
     long holds;
@@ -24,13 +27,15 @@ final class Traffic {
     private final RandomGenerator random;
     private final Zipf origins;
     private final Corrections corrections;
+    private final RealIds realIds;
 
     Traffic(Registers registers, int fanOutRows, RandomGenerator random) {
         this.registers = registers;
         this.random = random;
         mix = new Mix(registers.habits);
-        origins = new Zipf(registers.consortium.size(), Consortium.SKEW);
+        origins = new Zipf(registers.consortium.homes(), Consortium.SKEW);
         corrections = new Corrections(registers, random);
+        realIds = new RealIds(registers, random);
         fanOuts = new FanOuts(registers, fanOutRows);
         editsAt = new long[registers.consortium.size()];
     }
@@ -43,14 +48,17 @@ final class Traffic {
             case LIFT -> counted(corrections.lift());
             case CATALOGUE -> counted(List.of(reviseCatalogue(slot.second())));
             case FAN_OUT -> counted(fanOuts.next(closed));
+            case REAL_IDS -> counted(somewhere(campus -> realIds.give(campus, slot.second())));
+            case WITHDRAWAL -> counted(realIds.withdraw(slot.second(), closed));
         };
         conflicts += written.size() == 2 ? 1 : 0;
         for (Transaction transaction : written) {
             editsAt[transaction.origin.index()] += transaction.size();
             holds += transaction.heldAt.isEmpty() ? 0 : 1;
+            transactions++;
             if (transaction.size() == 1) {
                 singles++;
-            } else {
+            } else if (slot.job() == Schedule.Job.SHEET) {
                 sheets.accept(transaction.size());
             }
         }
@@ -65,6 +73,9 @@ final class Traffic {
     private List<Transaction> somewhere(Function<Campus, List<Transaction>> job) {
         for (int attempt = 0; attempt < 10 * Clerk.TRIES; attempt++) {
             int campus = origins.draw(random);
+            if (registers.plan.surrogate() && random.nextInt(ONE_ON_A_LAPTOP_IN) == 0) {
+                campus = registers.consortium.laptopOf(campus);
+            }
             List<Transaction> written = closed.get(campus) ? List.of() : job.apply(registers.consortium.campus(campus));
             if (!written.isEmpty()) {
                 return written;
@@ -73,10 +84,10 @@ final class Traffic {
         return List.of();
     }
 
-    private List<Transaction> counted(List<Transaction> singleEdits) {
-        singleEdits.forEach(
-                transaction -> mix.count(transaction.effects.getFirst().kind(), 1));
-        return singleEdits;
+    private List<Transaction> counted(List<Transaction> ofOneKind) {
+        ofOneKind.forEach(
+                transaction -> mix.count(transaction.effects.getFirst().kind(), transaction.size()));
+        return ofOneKind;
     }
 
     private Transaction reviseCatalogue(int second) {

@@ -3,6 +3,7 @@ package org.crosswalk.lab.week;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,13 @@ final class Transaction {
     @Nullable
     Grade contested;
 
+    /** The placeholders that its edits name, which must be asked for first. */
+    final List<Lookup> lookups = new ArrayList<>();
+    /** The transaction that it undoes, which must be answered first. */
+    @Nullable
+    Transaction undone;
+    /** Completes when it has been answered or refused. */
+    final CompletableFuture<Void> done = new CompletableFuture<>();
     /** Tells the model what only the answer can say. */
     Consumer<Answer> onAnswer = _ -> {};
 
@@ -44,6 +52,9 @@ final class Transaction {
     void add(Kind kind, Edit edit, Reach reach) {
         edits.add(edit);
         effects.add(new Effect(kind, reach));
+        if (edit.key() != null && edit.key().get("id") instanceof Lookup lookup) {
+            lookups.add(lookup);
+        }
     }
 
     /** Adds an edit at the student's home. */

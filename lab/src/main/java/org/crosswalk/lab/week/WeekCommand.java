@@ -46,6 +46,9 @@ public final class WeekCommand implements Callable<Integer> {
     @Option(names = "--rows", paramLabel = "N", description = "Visible rows to generate.")
     private long rows = 50_000_000;
 
+    @Option(names = "--surrogate", description = "Generate the surrogate week, in which half of the peers are laptops.")
+    private boolean surrogate;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the network, its rows and the edits.")
     private long seed = 1;
 
@@ -99,6 +102,9 @@ public final class WeekCommand implements Callable<Integer> {
     private @Nullable Latencies perform(Site site, Report report) throws IOException, InterruptedException {
         Week week =
                 new Week(site, steps.contains("generate") ? generate(site) : RegistersFile.read(site.model()), report);
+        require(
+                !week.registers().plan.surrogate() || options.suitTheSurrogateWeek(),
+                "the surrogate week goes with none of --audit, --laptop-edits and --resolve");
         if (steps.contains("generate") || steps.contains("run")) {
             week.describe();
         }
@@ -129,7 +135,7 @@ public final class WeekCommand implements Callable<Integer> {
             throw new IOException(
                     site.folder() + " already holds a network: remove it, or reuse it with --steps up,run,check,down");
         }
-        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort));
+        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort, surrogate));
         NetworkFolder.write(registers.plan, registers.consortium, site.network());
         RegistersFile.write(registers, site.model());
         if (!steps.contains("up")) {
@@ -143,6 +149,7 @@ public final class WeekCommand implements Callable<Integer> {
     private void validate() {
         require(STEPS.containsAll(steps), "--steps takes only " + String.join(", ", STEPS));
         require(peers >= 12 && peers <= 3000, "--peers must be from 12 to 3000");
+        require(!surrogate || (peers >= 14 && peers % 2 == 0), "--surrogate needs an even number of peers, 14 or more");
         require(firstPort > 0 && firstPort + 2 * peers <= 65_536, "--port leaves no room for two ports for each peer");
         require(options.rate > 0 && options.seconds > 0, "--rate and --seconds must be positive");
         require(loadTransaction > 0 && loadTransaction <= 99_000, "--load-transaction must be from 1 to 99000");

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class TrackerTest {
     private static final long MS = 1_000_000;
 
-    private final Consortium consortium = new Consortium(12, 1);
+    private final Consortium consortium = new Consortium(12, 1, false);
     private final int home = Consortium.LARGEST;
     private final Route route = chainOfThree();
     private final int near = route.at(1).index();

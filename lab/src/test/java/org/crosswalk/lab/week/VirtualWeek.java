@@ -78,7 +78,7 @@ final class VirtualWeek implements Observer {
         }
         SplittableRandom random = new SplittableRandom(seed);
         traffic = new Traffic(registers, 100, random);
-        schedule = new Schedule(habits, rate, random);
+        schedule = new Schedule(registers, rate, random);
     }
 
     private void load() {

@@ -20,8 +20,8 @@ class WorkloadTest {
         return Intake.generate(new Plan(peers, rows, 1, List.of("127.0.0.1"), 10_000));
     }
 
-    private static List<Transaction> play(Traffic traffic, int rate, int seconds) {
-        Schedule schedule = new Schedule(Habits.STANDARD, rate, new SplittableRandom(3));
+    private static List<Transaction> play(Registers registers, Traffic traffic, int rate, int seconds) {
+        Schedule schedule = new Schedule(registers, rate, new SplittableRandom(3));
         List<Transaction> all = new ArrayList<>();
         for (int second = 0; second < seconds; second++) {
             schedule.second(second).forEach(slot -> all.addAll(traffic.write(slot)));
@@ -60,8 +60,9 @@ class WorkloadTest {
 
     @Test
     void editsComeInTheStandardMix() {
-        Traffic traffic = traffic(generate(100, 1_000_000));
-        int transactions = play(traffic, 1000, 60).size();
+        Registers registers = generate(100, 1_000_000);
+        Traffic traffic = traffic(registers);
+        int transactions = play(registers, traffic, 1000, 60).size();
         double edits = (double) traffic.mix.total();
 
         assertThat(edits).isBetween(60_000.0, 60_300.0);
@@ -87,7 +88,7 @@ class WorkloadTest {
     }
 
     private static List<List<Edit>> edits(Registers registers) {
-        return play(traffic(registers), 1000, 8).stream()
+        return play(registers, traffic(registers), 1000, 8).stream()
                 .map(transaction -> transaction.edits)
                 .toList();
     }

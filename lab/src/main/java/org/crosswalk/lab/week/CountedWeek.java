@@ -1,0 +1,134 @@
+package org.crosswalk.lab.week;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.crosswalk.host.http.Bodies;
+import org.crosswalk.lab.costs.Bench;
+import org.crosswalk.lab.costs.Costs;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Network;
+
+/** Plays the week on engines in this JVM, in virtual time, and prints what they count. */
+final class CountedWeek {
+    private static final int REPORT_EVERY_SECONDS = 20;
+
+    private final Registers registers;
+    private final Network network;
+    private final Bench bench;
+    private final PrintWriter out;
+    private long transactions;
+    /** Since the last report. */
+    private long edits;
+
+    CountedWeek(Registers registers, Network network, Bench bench, PrintWriter out) {
+        this.out = out;
+        this.registers = registers;
+        this.network = network;
+        this.bench = bench;
+    }
+
+    void load(int studentsAtATime) {
+        for (Campus campus : registers.consortium.campuses()) {
+            commit(campus, Loader.courses(new Rows(registers, campus)), _ -> {});
+        }
+        bench.settle();
+        for (Campus campus : registers.consortium.campuses()) {
+            Rows of = new Rows(registers, campus);
+            for (List<Student> some : Lists.partition(registers.own(campus), studentsAtATime)) {
+                commit(
+                        campus,
+                        some.stream().flatMap(s -> Loader.edits(of, s).stream()).toList(),
+                        _ -> {});
+            }
+        }
+        bench.settle();
+        long visible = bench.costs().of(Costs.Count.SHOWN_CHANGES);
+        out.println("stored bytes for each of " + visible + " visible rows: " + bench.storedBySpace(visible));
+        report("loading");
+    }
+
+    /** Clerks name rows by the placeholders that these had before the work began. Returns what was sent. */
+    Traffic work(int rate, int seconds) throws IOException, SQLException {
+        SplittableRandom random = new SplittableRandom(1);
+        Traffic traffic = new Traffic(registers, 2000, random);
+        try (Snapshot before = new Snapshot(registers.consortium, network, bench)) {
+            bench.report(1);
+            work(traffic, new Schedule(registers, rate, random), seconds, before);
+        }
+        return traffic;
+    }
+
+    private void work(Traffic traffic, Schedule schedule, int seconds, Tables before) throws IOException {
+        long startMs = bench.nowMs();
+        for (int second = 1; second <= seconds; second++) {
+            for (Schedule.Slot slot : schedule.second(second - 1)) {
+                while (bench.nowMs() < startMs + slot.dueNanos() / 1_000_000) {
+                    bench.tick();
+                }
+                for (Transaction transaction : traffic.write(slot)) {
+                    commit(transaction, before);
+                }
+            }
+            if (second % REPORT_EVERY_SECONDS == 0 && second < seconds) {
+                report("running, up to " + second + " s");
+            }
+        }
+        bench.settle();
+        report("running");
+    }
+
+    /** Returns how many rows and holds differ. */
+    long check() throws IOException, InterruptedException, SQLException {
+        Report report = new Report(out);
+        try (Snapshot snapshot = new Snapshot(registers.consortium, network, bench)) {
+            Checker checker = new Checker(registers, snapshot, report);
+            checker.check(Census.of(registers));
+            report.line("  checked " + checker.checkedRows + " rows: " + report.faults() + " differences");
+        }
+        // Reading all rows is no cost of the workload.
+        bench.report(1);
+        return report.faults();
+    }
+
+    private void report(String what) {
+        Costs costs = bench.costs();
+        long derived = costs.of(Costs.Count.SHOWN_CHANGES) - edits;
+        out.printf(
+                "%s, puts %s%n  busiest, in ms: %s%n  for each of %d derived rows: %s%n",
+                what, costs.putsBySpace(derived), costs.busiest(4), derived, bench.report((double) derived));
+        out.flush();
+        edits = 0;
+    }
+
+    private void commit(Transaction transaction, Tables before) throws IOException {
+        for (Lookup lookup : transaction.lookups) {
+            lookup.take(before.query(transaction.origin.index(), lookup.sql));
+        }
+        commit(transaction.origin, transaction.edits, done -> {
+            transaction.answer = new Transaction.Answer(done.transaction(), done.stamp());
+            transaction.onAnswer.accept(transaction.answer);
+        });
+    }
+
+    private void commit(Campus campus, List<Edit> some, Consumer<Outcome.Committed> client) {
+        if (some.isEmpty()) {
+            return;
+        }
+        edits += some.size();
+        byte[] body = Commits.body("any", some);
+        bench.submit(campus.name(), "t" + transactions++, Bodies.edits(body, network.peer(campus.name())), outcome -> {
+            if (!(outcome instanceof Outcome.Committed committed)) {
+                throw new IllegalStateException(
+                        campus.name() + " answered " + outcome + " to " + new String(body, UTF_8));
+            }
+            client.accept(committed);
+        });
+    }
+}
