@@ -689,6 +689,8 @@ components:
               connected: {type: boolean}
               backlog: {type: integer}
               incoming: {type: integer}
+              lag_seconds: {type: number}
+        oldest_hold_seconds: {type: number}
     Offline:
       type: object
       required: [offline]

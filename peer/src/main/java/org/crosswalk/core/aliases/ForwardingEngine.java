@@ -1,8 +1,10 @@
 package org.crosswalk.core.aliases;
 
 import com.google.common.collect.Iterators;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -37,6 +39,11 @@ abstract class ForwardingEngine implements Engine {
                         some -> some.stream()
                                 .map(entry -> entry.map(this::shown))
                                 .toList()));
+    }
+
+    @Override
+    public Map<String, Instant> firstInLine() {
+        return core.firstInLine();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package org.crosswalk.core.boundary;
 
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
@@ -71,6 +73,11 @@ public interface Engine {
     void took(long ms);
 
     Status status();
+
+    /** By neighbour, if it has yet to take something: the time of the transaction that is first in line. */
+    default Map<String, Instant> firstInLine() {
+        return Map.of();
+    }
 
     List<Hold> held(@Nullable String afterCursor, int limit);
 

@@ -101,6 +101,12 @@ public record Message(
     }
 
     /** It begins with its {@link Envelope}. */
+    static Tau waveOf(byte[] encoded) {
+        Decoder in = new Decoder(encoded);
+        in.number();
+        return in.tau();
+    }
+
     byte[] encode() {
         Encoder out =
                 new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched);

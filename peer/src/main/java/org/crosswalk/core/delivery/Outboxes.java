@@ -1,9 +1,12 @@
 package org.crosswalk.core.delivery;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -167,6 +170,20 @@ public final class Outboxes {
         if (entry.cause == null && (link.isBehind() || unsent(link) > MOST_UNSENT_IN_HEAP)) {
             link.entries.remove(entry.seq);
         }
+    }
+
+    /** By neighbour: the time of the wave of the first message that it is not known to have taken. */
+    public Map<String, Instant> firstInLine() {
+        Map<String, Instant> times = new HashMap<>();
+        for (Link link : links) {
+            long taken = link.isGreeted ? link.window.sent() - link.window.untakenCount() : 0;
+            if (trees.entryAfter(link, taken) instanceof Entry entry) {
+                times.put(
+                        link.name,
+                        Instant.ofEpochMilli(Message.waveOf(trees.body(entry)).wallMs()));
+            }
+        }
+        return times;
     }
 
     private static long unsent(Link link) {

@@ -1,6 +1,7 @@
 package org.crosswalk.core.engine;
 
 import com.google.common.primitives.Longs;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -360,6 +361,11 @@ public final class PeerEngine implements Engine {
                 isIdle,
                 core.delivery.activity() + core.replay.serial + core.meta.lastStep,
                 core.delivery.status());
+    }
+
+    @Override
+    public Map<String, Instant> firstInLine() {
+        return core.delivery.outboxes.firstInLine();
     }
 
     @Override

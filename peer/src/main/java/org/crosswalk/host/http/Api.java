@@ -89,7 +89,8 @@ public final class Api {
                         "GET",
                         "/metrics",
                         READ,
-                        _ -> completedFuture(MetricsEndpoint.answer(keeper, keyring, attachment.report()))),
+                        _ -> state.withAges(
+                                ages -> MetricsEndpoint.answer(keeper, keyring, ages, attachment.report()))),
                 new ApiRoute("GET", "/v1/revocations", Keyring.Access.NONE, _ -> completedFuture(revocations())),
                 new ApiRoute("GET", "/v1/backup", WRITE, state.whenReady(new BackupEndpoint(keeper))),
                 new ApiRoute("PUT", "/v1/attachment", WRITE, attachment),

@@ -13,11 +13,12 @@ import io.prometheus.metrics.model.snapshots.SummarySnapshot;
 import io.prometheus.metrics.model.snapshots.SummarySnapshot.SummaryDataPointSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.Meters;
@@ -31,11 +32,19 @@ final class MetricsEndpoint {
 
     private MetricsEndpoint() {}
 
-    static Reply answer(Keeper keeper, Keyring keyring, @Nullable AttachmentReport attachment) throws IOException {
+    static Reply answer(Keeper keeper, Keyring keyring, @Nullable Ages ages, @Nullable AttachmentReport attachment) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(text, snapshots(keeper, keyring));
-        if (attachment != null) {
-            PrometheusTextFormatWriter.create().write(text, snapshots(attachment));
+        try {
+            PrometheusTextFormatWriter.create().write(text, snapshots(keeper, keyring));
+            if (attachment != null) {
+                PrometheusTextFormatWriter.create().write(text, snapshots(attachment));
+            }
+            if (ages != null) {
+                PrometheusTextFormatWriter.create()
+                        .write(text, snapshots(keeper.instance().lastStatus(), ages));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return new Reply.Body(
                 200, PrometheusTextFormatWriter.CONTENT_TYPE, Unpooled.wrappedBuffer(text.toByteArray()), Map.of());
@@ -51,6 +60,14 @@ final class MetricsEndpoint {
                 gauge("changing", "1 while the peer follows a change of definition.", status.changing() ? 1 : 0),
                 gauge("offline", "1 if the peer has been told to work offline.", status.offline() ? 1 : 0),
                 gauge("held_transactions", "Transactions that are held here.", status.held()),
+                gauge(
+                        "collisions",
+                        "Keys under which two origins have inserted different rows.",
+                        status.collisions().count()),
+                gauge(
+                        "orphans",
+                        "Own edits that have found no row.",
+                        status.orphans().count()),
                 gauge("placeholders", "Visible cells that hold a placeholder.", status.placeholders()),
                 gauge(
                         "stopped_mappings",
@@ -87,6 +104,16 @@ final class MetricsEndpoint {
                 counter("failures", "Times that the engine or its store failed.", meters.failures));
     }
 
+    private static MetricSnapshots snapshots(Status status, Ages ages) {
+        return MetricSnapshots.of(
+                gauge("oldest_hold_seconds", "The age of the oldest held transaction.", ages.oldestHold()),
+                ofLinks(
+                        "link_lag_seconds",
+                        "The age of the transaction that is first in line for the neighbour.",
+                        status,
+                        link -> ages.lag(link.peer())));
+    }
+
     private static MetricSnapshots snapshots(AttachmentReport report) {
         return MetricSnapshots.of(
                 gauge(
@@ -108,7 +135,7 @@ final class MetricsEndpoint {
                 gauge("attach_orphaned", "Updates in PostgreSQL that found their rows deleted.", report.orphaned()));
     }
 
-    private static MetricSnapshot gauge(String name, String help, long value) {
+    private static MetricSnapshot gauge(String name, String help, Number value) {
         return GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
@@ -116,18 +143,20 @@ final class MetricsEndpoint {
                 .build();
     }
 
-    private static MetricSnapshot ofLinks(String name, String help, Status status, ToLongFunction<Status.Link> value) {
+    private static MetricSnapshot ofLinks(
+            String name, String help, Status status, ToDoubleFunction<Status.Link> value) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + name).help(help);
         status.links()
-                .forEach(link -> gauge.dataPoint(point(Labels.of("neighbour", link.peer()), value.applyAsLong(link))));
+                .forEach(
+                        link -> gauge.dataPoint(point(Labels.of("neighbour", link.peer()), value.applyAsDouble(link))));
         return gauge.build();
     }
 
-    private static GaugeDataPointSnapshot point(Labels labels, long value) {
+    private static GaugeDataPointSnapshot point(Labels labels, Number value) {
         return GaugeDataPointSnapshot.builder()
                 .labels(labels)
-                .value((double) value)
+                .value(value.doubleValue())
                 .build();
     }
 

@@ -93,6 +93,7 @@ final class ReportsInJson {
     static void status(
             JsonGenerator out,
             Status status,
+            @Nullable Ages ages,
             boolean failed,
             boolean isBusy,
             boolean namesRows,
@@ -116,6 +117,9 @@ final class ReportsInJson {
         out.writeBooleanField("changing", status.changing());
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
+        if (ages != null) {
+            out.writeNumberField("oldest_hold_seconds", ages.oldestHold());
+        }
         out.writeNumberField("placeholders", status.placeholders());
         listed(out, "collisions", status.collisions(), namesRows);
         listed(out, "orphans", status.orphans(), namesRows);
@@ -131,6 +135,9 @@ final class ReportsInJson {
             out.writeBooleanField("connected", link.connected() && !failed);
             out.writeNumberField("backlog", link.backlog());
             out.writeNumberField("incoming", link.incoming());
+            if (ages != null) {
+                out.writeNumberField("lag_seconds", ages.lag(link.peer()));
+            }
             out.writeEndObject();
         }
         out.writeEndArray();

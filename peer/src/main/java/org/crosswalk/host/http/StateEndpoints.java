@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.Keeper;
@@ -44,7 +46,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     /** During a long turn it answers as of the last one. */
     CompletableFuture<Reply> status(Request request, @Nullable AttachmentReport attachment) {
         Instance instance = keeper.instance();
-        return instance.read(Engine::status)
+        return instance.read(engine -> Map.entry(engine.status(), Ages.of(engine)))
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
                 .handle((status, failure) -> {
                     boolean isBusy = failure instanceof TimeoutException;
@@ -53,13 +55,22 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                             200,
                             out -> ReportsInJson.status(
                                     out,
-                                    failure == null ? status : instance.lastStatus(),
+                                    failure == null ? status.getKey() : instance.lastStatus(),
+                                    failure == null ? status.getValue() : null,
                                     failure != null && !isBusy,
                                     isBusy,
                                     request.rights() == null,
                                     problem == null ? null : problem.getMessage(),
                                     request.rights() == null ? attachment : null));
                 });
+    }
+
+    /** They are null during a long turn. */
+    CompletableFuture<Reply> withAges(Function<@Nullable Ages, Reply> answer) {
+        return keeper.instance()
+                .read(Ages::of)
+                .orTimeout(LONG_TURN_SECONDS, SECONDS)
+                .handle((ages, _) -> answer.apply(ages));
     }
 
     /** For {@code apply}, which stamps an edition after it. */

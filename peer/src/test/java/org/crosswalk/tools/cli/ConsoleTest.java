@@ -75,6 +75,7 @@ class ConsoleTest extends WithRegistry {
             browser.awaitText(".tree .way", "visitors");
             browser.awaitText(".tree .entry", "Entered at north");
             browser.awaitText("td", MARKUP);
+            browser.awaitText(".history li", MARKUP + " → Ada");
             browser.screenshot("why");
 
             browser.click("Conflicts");
