@@ -107,7 +107,7 @@ final class ImportCommand implements Callable<Integer> {
         Thread onCtrlC = new Thread(() -> err.println(job.stop()));
         Runtime.getRuntime().addShutdownHook(onCtrlC);
         try {
-            CheckedSheet sheet = new CheckedSheet(file, remote.table(table), options, fromLine, progress);
+            CheckedSheet sheet = CheckedSheet.read(file, remote, table, options, fromLine, progress);
             if (dryRun) {
                 spec.commandLine().getOut().println("All " + sheet.rows() + " rows fit the table's columns.");
             } else {

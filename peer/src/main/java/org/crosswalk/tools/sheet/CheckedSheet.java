@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
@@ -25,6 +26,7 @@ public final class CheckedSheet {
         void take(long line, Map<Integer, Value> cells) throws IOException;
     }
 
+    /** Its key is what the sheet finds rows by. */
     final Table table;
 
     /** The columns of the key that the sheet leaves to be generated. */
@@ -39,19 +41,37 @@ public final class CheckedSheet {
     final long fromLine;
 
     private final Path file;
+    private final Table written;
+    private final List<ParentIds> parents;
     private final SheetOptions options;
     private final RowReader reader;
     private final List<Object> version;
     private long rows;
 
     /** Throws a {@link SheetException} with the first lines that do not fit. */
-    public CheckedSheet(Path file, Table table, SheetOptions options, long fromLine, Progress progress)
+    public static CheckedSheet read(
+            Path file, RemoteTables remote, String table, SheetOptions options, long fromLine, Progress progress)
             throws IOException {
+        CheckedSheet sheet = new CheckedSheet(
+                file, Layout.of(file, remote.table(table), remote.peer().tables(), options), fromLine, progress);
+        List<String> problems = new ArrayList<>();
+        for (ParentIds parent : sheet.parents) {
+            parent.find(remote).limit(MAX_PROBLEMS).forEach(problems::add);
+        }
+        if (!problems.isEmpty()) {
+            throw new SheetException(String.join("\n", problems));
+        }
+        return sheet;
+    }
+
+    CheckedSheet(Path file, Layout layout, long fromLine, Progress progress) throws IOException {
         this.fromLine = fromLine;
         this.file = file;
-        this.table = table;
-        this.options = options;
-        references = new InnerReferences(table);
+        table = layout.keyed();
+        written = layout.written();
+        options = layout.options();
+        parents = layout.parents().stream().map(ParentIds::new).toList();
+        references = new InnerReferences(written);
         if (!Files.exists(file)) {
             throw new NoSuchFileException(file.toString());
         }
@@ -59,15 +79,15 @@ public final class CheckedSheet {
             throw new SheetException("it must be a plain file of at most " + (MAX_BYTES >> 30) + " GiB");
         }
         version = version(file);
-        try (Sheet sheet = new Sheet(file, table, options)) {
+        try (Sheet sheet = new Sheet(file, written, options)) {
             if (sheet.header.line() > 1) {
                 progress.note("The header is on line " + sheet.header.line() + "; what is above it is left out.");
             }
-            unnamedIds = sheet.header.unnamedIds(table);
+            unnamedIds = sheet.header.unnamedIds(written);
             if (options.mode() == SheetOptions.Mode.INSERT) {
-                sheet.header.checkForNewRows(table);
+                sheet.header.checkForNewRows(written);
             }
-            reader = new RowReader(table, sheet.header, options);
+            reader = new RowReader(written, sheet.header, options);
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
                 reader.observe(row, row.line() < fromLine);
                 rows += row.line() < fromLine ? 0 : 1;
@@ -76,8 +96,8 @@ public final class CheckedSheet {
         }
         check(progress);
         if (reader.hasSpareCommas()) {
-            try (Sheet sheet = new Sheet(file, table, options)) {
-                new StrayCommas(table, sheet.header, reader, sheet.hasSpacedCommas).check(sheet, fromLine);
+            try (Sheet sheet = new Sheet(file, written, options)) {
+                new StrayCommas(written, sheet.header, reader).check(sheet, fromLine);
             }
         }
         requireUnchanged();
@@ -95,23 +115,29 @@ public final class CheckedSheet {
     }
 
     void forEach(RowAction action) throws IOException {
-        try (Sheet sheet = new Sheet(file, table, options)) {
+        try (Sheet sheet = new Sheet(file, written, options)) {
             for (Sheet.Row row = sheet.next(); row != null; row = sheet.next()) {
                 if (row.line() >= fromLine) {
-                    action.take(row.line(), reader.read(row));
+                    action.take(row.line(), read(row));
                 }
             }
         }
         requireUnchanged();
     }
 
+    private Map<Integer, Value> read(Sheet.Row row) {
+        Map<Integer, Value> cells = reader.read(row);
+        parents.forEach(parent -> parent.replaceIn(cells));
+        return cells;
+    }
+
     /** The keys of the rows that are left out, as far as those fit. An earlier run may have committed them. */
     Set<List<Value>> keysLeftOut() throws IOException {
         Set<List<Value>> keys = new HashSet<>();
-        try (Sheet sheet = new Sheet(file, table, options)) {
+        try (Sheet sheet = new Sheet(file, written, options)) {
             for (Sheet.Row row = sheet.next(); row != null && row.line() < fromLine; row = sheet.next()) {
                 try {
-                    keys.add(key(reader.read(row)));
+                    keys.add(key(read(row)));
                 } catch (SheetException _) {
                     // It is no row of the table.
                 }
@@ -145,7 +171,7 @@ public final class CheckedSheet {
         long checked = 0;
         long firstWithKey = 0;
         boolean startsWithoutKey = false;
-        try (Sheet sheet = new Sheet(file, table, options)) {
+        try (Sheet sheet = new Sheet(file, written, options)) {
             for (Sheet.Row row = sheet.next(); row != null && problems.size() < MAX_PROBLEMS; row = sheet.next()) {
                 if (row.line() < fromLine) {
                     continue;
@@ -157,6 +183,9 @@ public final class CheckedSheet {
                 try {
                     Map<Integer, Value> cells = reader.read(row);
                     references.add(row.line(), cells);
+                    for (ParentIds parent : parents) {
+                        parent.observe(row.line(), cells);
+                    }
                     List<Value> values = key(cells);
                     hasDoubtfulKey |= values.stream().anyMatch(KeyCheck::isDoubtful);
                     String key = SqlText.row(values);

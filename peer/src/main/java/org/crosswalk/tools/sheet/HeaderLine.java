@@ -53,6 +53,22 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
         return best;
     }
 
+    /** Of the first lines, the one that names most columns, whatever it lacks. */
+    static HeaderLine fullest(BufferedReader in, Table table, SheetOptions options) throws IOException {
+        return fullest(new HeaderLine(1, FORMATS.getFirst(), List.of(), List.of()), in, table, options);
+    }
+
+    private static HeaderLine fullest(HeaderLine header, BufferedReader in, Table table, SheetOptions options)
+            throws IOException {
+        List<String> lines = new ArrayList<>();
+        HeaderLine best = header;
+        for (String text : ahead(in).lines().limit(MAX_TITLE_LINES).toList()) {
+            lines.add(text);
+            best = better(best, lines, table, options);
+        }
+        return best;
+    }
+
     /** The header that ends with the last of these lines, if it names more columns. */
     private static HeaderLine better(HeaderLine other, List<String> lines, Table table, SheetOptions options)
             throws IOException {
@@ -75,17 +91,12 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
         if (header.known() > 1) {
             return false;
         }
-        List<String> lines = new ArrayList<>();
-        HeaderLine best = header;
-        for (String text : ahead(in).lines().limit(MAX_TITLE_LINES).toList()) {
-            lines.add(text);
-            best = better(best, lines, table, options);
-        }
+        HeaderLine best = fullest(header, in, table, options);
         return best.beats(header) && best.isEnough(table);
     }
 
     /** The next characters, which are left to be read. */
-    static String ahead(BufferedReader in) throws IOException {
+    private static String ahead(BufferedReader in) throws IOException {
         char[] ahead = new char[LOOK_AHEAD_CHARS];
         in.mark(ahead.length + 1);
         int length = IOUtils.read(in, ahead);

@@ -56,7 +56,7 @@ public final class Import {
 
     public void run(CheckedSheet sheet) throws IOException {
         if (plan.upsert() && !sheet.unnamedIds.isEmpty()) {
-            throw new SheetException("--upsert finds rows by their key, and the header lacks "
+            throw new SheetException("--upsert finds rows by their key or a UNIQUE column, and the header lacks "
                     + SqlText.columns(sheet.table, sheet.unnamedIds)
                     + "; without --upsert, every row is added with a new id");
         }

@@ -49,7 +49,9 @@ final class KeyCheck {
             sheet.forEach((line, cells) -> check.lines.put(sheet.key(cells), line));
             check.lines.keySet().removeIf(key -> key.contains(Value.NULL));
             check.requireNoLostDigits();
-            check.requireOneLineEach();
+            if (sheet.table.key().equals(remote.table(sheet.table.name()).key())) {
+                check.requireOneLineEach();
+            }
         }
     }
 

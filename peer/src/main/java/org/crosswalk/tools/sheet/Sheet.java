@@ -22,9 +22,6 @@ final class Sheet implements AutoCloseable {
 
     final HeaderLine header;
 
-    /** Whether a space follows some comma in the first rows, as in prose. The cells do not tell, since they are trimmed. */
-    final boolean hasSpacedCommas;
-
     private final SheetOptions options;
     private final HeaderLookalikes lookalikes;
     private final SheetText text;
@@ -37,7 +34,6 @@ final class Sheet implements AutoCloseable {
         BufferedReader in = new BufferedReader(text);
         try {
             header = HeaderLine.find(in, table, options);
-            hasSpacedCommas = HeaderLine.ahead(in).contains(", ");
             parser = header.format().parse(in);
         } catch (IOException | RuntimeException e) {
             in.close();

@@ -41,7 +41,10 @@ record ShownRows(RemoteTables remote, CheckedSheet sheet) {
                 .filter(key -> rows.stream().anyMatch(row -> namesPlaceholder(key, row)))
                 .flatMap(key -> key.columns().stream());
         List<Integer> columns = Streams.concat(
-                        table.key().stream(), rows.stream().flatMap(row -> row.keySet().stream()), ofUnknownParents)
+                        table.key().stream(),
+                        remote.table(table.name()).key().stream(),
+                        rows.stream().flatMap(row -> row.keySet().stream()),
+                        ofUnknownParents)
                 .distinct()
                 .toList();
         String query = "SELECT " + SqlText.columns(table, columns) + " FROM " + SqlText.name(table.name()) + " WHERE ("

@@ -13,7 +13,7 @@ import org.crosswalk.tools.sheet.SheetOptions.DecimalMark;
  * Decides what it means that every line has more cells than the header. Some programs end each line with a separator. But a comma
  * in a cell without quotes, as in 8,5 or in "Oak, Ula", looks the same if the last column is empty.
  */
-record StrayCommas(Table table, HeaderLine header, RowReader reader, boolean hasSpacedCommas) {
+record StrayCommas(Table table, HeaderLine header, RowReader reader) {
     /** Refuses the sheet unless some line can be read in one way only. */
     void check(Sheet sheet, long fromLine) throws IOException {
         long firstLine = 0;
@@ -71,8 +71,8 @@ record StrayCommas(Table table, HeaderLine header, RowReader reader, boolean has
         return switch (kind) {
             case INTEGER -> hasThousands || text.matches("-?\\d+,0+");
             case DECIMAL, REAL -> isNumber;
-            case TEXT -> isNumber || hasSpacedCommas;
-            case DATE, TIMESTAMP -> hasSpacedCommas && reader.fits(text.replace(",", ", "), position);
+            case TEXT -> true;
+            case DATE, TIMESTAMP -> reader.fits(text.replace(",", ", "), position);
             case BOOLEAN -> false;
         };
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -46,13 +47,15 @@ final class Upserts {
     Upserts(RemoteTables remote, CheckedSheet sheet, Collection<Map<Integer, Value>> rows) throws IOException {
         this.remote = remote;
         this.sheet = sheet;
-        table = sheet.table;
+        table = remote.table(sheet.table.name());
         Map<List<Value>, Map<Integer, Value>> shown = new ShownRows(remote, sheet).of(rows);
         List<Map<Integer, Value>> current = new ArrayList<>();
         for (Map<Integer, Value> cells : rows) {
             List<Value> key = sheet.key(cells);
             current.add(
-                    shown.containsKey(key) || key.stream().noneMatch(Value.Placeholder.class::isInstance)
+                    shown.containsKey(key)
+                                    || !table.key().equals(sheet.table.key())
+                                    || key.stream().noneMatch(Value.Placeholder.class::isInstance)
                             ? cells
                             : followed(cells, shown));
         }
@@ -169,12 +172,13 @@ final class Upserts {
                 .map(Table.ForeignKey::columns)
                 .flatMap(List::stream)
                 .toList();
+        Map<Integer, Value> sent = new HashMap<>(cells);
+        table.key().forEach(column -> sent.computeIfAbsent(column, shown::get));
         // An action may also move the row to another key.
         if (shown.isEmpty() || acted.stream().anyMatch(table.key()::contains)) {
-            edits.add(new Edit.Upsert(table, cells));
+            edits.add(new Edit.Upsert(table, sent));
             return;
         }
-        Map<Integer, Value> sent = new HashMap<>(cells);
         sent.entrySet()
                 .removeIf(cell ->
                         !acted.contains(cell.getKey()) && cell.getValue().equals(shown.get(cell.getKey())));
@@ -184,7 +188,13 @@ final class Upserts {
         }
         table.key().forEach(column -> sent.put(column, shown.get(column)));
         // Were the row gone by then, these cells alone would make a new one.
-        edits.add(new Edit.Expect(table, sheet.key(cells), Map.of()));
+        edits.add(new Edit.Expect(
+                table,
+                table.key().stream().map(shown::get).toList(),
+                Maps.filterKeys(
+                        shown,
+                        column -> sheet.table.key().contains(column)
+                                && !table.key().contains(column))));
         edits.add(new Edit.Upsert(table, sent));
     }
 
@@ -198,7 +208,7 @@ final class Upserts {
                                     table.columns().get(column).name(),
                                     text,
                                     old,
-                                    table.describe(table.key(), sheet.key(shown))));
+                                    table.describe(sheet.table.key(), sheet.key(shown))));
         }
     }
 }

@@ -170,7 +170,7 @@ class ImportChecksTest extends WithRegistry {
         Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
         SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.INSERT);
         CheckedSheet checked =
-                new CheckedSheet(sheet("id,parent", "1,1", "2,1"), remote.table("unit"), options, 0, progress);
+                CheckedSheet.read(sheet("id,parent", "1,1", "2,1"), remote, "unit", options, 0, progress);
         sheet("parent,id", "3,3");
         assertThatThrownBy(() -> new Import(remote, new Import.Plan(false, 1), progress).run(checked))
                 .hasMessage("it has been changed during its import");
@@ -181,7 +181,7 @@ class ImportChecksTest extends WithRegistry {
         Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
         SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.UPSERT);
         Import job = new Import(remote, new Import.Plan(true, null), progress);
-        assertThatThrownBy(() -> job.run(new CheckedSheet(file, remote.table(table), options, 0, progress)))
+        assertThatThrownBy(() -> job.run(CheckedSheet.read(file, remote, table, options, 0, progress)))
                 .hasMessageContaining("may or may not be committed");
         return job.stop();
     }

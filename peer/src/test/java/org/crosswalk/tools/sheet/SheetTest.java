@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SheetTest {
     private static final Table GRADE = NetworkReader.read(Map.of(
@@ -201,7 +200,7 @@ class SheetTest {
     void roundingIsReported() throws IOException {
         Path file = Files.writeString(folder.resolve("sheet.csv"), "student_id,mark\n1,8.1000000000000014\n2,8.1235\n");
         StringWriter said = new StringWriter();
-        new CheckedSheet(file, GRADE, PLAIN, 0, new Progress(new PrintWriter(said)));
+        new CheckedSheet(file, Layout.of(file, GRADE, Map.of(), PLAIN), 0, new Progress(new PrintWriter(said)));
         assertThat(said.toString()).contains("first on line 3: mark: 8.1235 becomes 8.124");
     }
 
@@ -259,14 +258,13 @@ class SheetTest {
                 .hasMessageContaining("end the header with as many commas");
         assertThat(read(student, names.replace("faculty", "faculty,").getBytes(UTF_8), PLAIN))
                 .hasSize(2);
-        assertThat(read(student, "id,name,faculty\n1,Ula,Law,\n".getBytes(UTF_8), PLAIN))
-                .hasSize(1);
+        assertThatThrownBy(() -> read(student, "id,name,faculty\n1,Ula,Law,\n".getBytes(UTF_8), PLAIN))
+                .hasMessageContaining("end the header with as many commas");
         assertThat(lines("student_id,mark,name\n1,8,5,\n2,7.5,6,\n".getBytes(UTF_8), PLAIN))
                 .containsExactly("1|5|8.000", "2|6|7.500");
     }
 
     @Test
-    @ExpectedToFail("two texts are taken for one only where a space follows a comma")
     void aBareCommaInTheNameOnEveryRowIsRefused() {
         SheetOptions options =
                 new SheetOptions(UTF_8, Map.of("Room", ""), null, null, null, null, SheetOptions.Mode.INSERT);
@@ -305,7 +303,11 @@ class SheetTest {
     private List<List<Value>> read(Table table, byte[] bytes, SheetOptions options) throws IOException {
         Path file = Files.write(folder.resolve("sheet.csv"), bytes);
         List<List<Value>> rows = new ArrayList<>();
-        new CheckedSheet(file, table, options, 0, new Progress(new PrintWriter(Writer.nullWriter())))
+        new CheckedSheet(
+                        file,
+                        Layout.of(file, table, Map.of(), options),
+                        0,
+                        new Progress(new PrintWriter(Writer.nullWriter())))
                 .forEach((_, cells) -> rows.add(List.copyOf(new TreeMap<>(cells).values())));
         return rows;
     }
