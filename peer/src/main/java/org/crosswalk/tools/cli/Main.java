@@ -21,6 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             DemoCommand.class,
             InitCommand.class,
+            AttachCommand.class,
             CheckCommand.class,
             PeerCommand.class,
             UpCommand.class,

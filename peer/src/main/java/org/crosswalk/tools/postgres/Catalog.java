@@ -18,7 +18,7 @@ public final class Catalog {
     private static final String TABLES = """
             SELECT c.oid, n.nspname, c.relname, EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-            WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND n.nspname !~ '^(pg_|information_schema$)'
+            WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND n.nspname !~ '^(pg_|information_schema$|crosswalk$)'
               AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
             ORDER BY n.nspname, c.relname""";
 

@@ -2,6 +2,7 @@ package org.crosswalk.tools.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URL;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.sql.Connection;
@@ -78,8 +79,15 @@ public final class Database {
     }
 
     Connection connect() throws SQLException {
+        return connect(Map.of());
+    }
+
+    Connection connect(Map<String, String> driverOptions) throws SQLException {
+        Properties all = new Properties();
+        all.putAll(properties);
+        all.putAll(driverOptions);
         Connection connection =
-                new Driver().connect("jdbc:postgresql://" + place + "/" + URLEncoder.encode(name, UTF_8), properties);
+                new Driver().connect("jdbc:postgresql://" + place + "/" + URLEncoder.encode(name, UTF_8), all);
         if (connection == null) {
             throw new SQLException("that is not a host and a port");
         }

@@ -1,4 +1,10 @@
-/** Reads a campus's own PostgreSQL. It changes nothing there, and no peer needs it in order to run. */
+/**
+ * Reads the schema of a campus's own PostgreSQL, and keeps its rows equal to a peer's. No peer needs it in order to run.
+ *
+ * <p>Each shared table has a base: its rows as of the place in PostgreSQL's log that has been read. So without the log, what differs
+ * from the base was written by an application; and without the peer's stream, what differs there has arrived. The base changes in one
+ * transaction with the outbox or with the table. An arrival never overwrites a cell whose commit is unsent or held.
+ */
 @NullMarked
 package org.crosswalk.tools.postgres;
 

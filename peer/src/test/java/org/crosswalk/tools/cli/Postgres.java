@@ -8,6 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +46,12 @@ final class Postgres implements AutoCloseable {
         Files.writeString(
                 data.resolve("pg_hba.conf"),
                 "host all admin 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n");
-        String settings = "-h 127.0.0.1 -p " + port + " -c unix_socket_directories= -c fsync=off";
+        start();
+    }
+
+    /** Also after {@link #close}, which is a crash. */
+    void start() throws IOException, InterruptedException {
+        String settings = "-h 127.0.0.1 -p " + port + " -c unix_socket_directories= -c fsync=off -c wal_level=logical";
         server(
                 "pg_ctl",
                 "start",
@@ -50,7 +59,27 @@ final class Postgres implements AutoCloseable {
                 "-o",
                 settings,
                 "-l",
-                folder.resolve("log").toString());
+                data.resolveSibling("log").toString());
+    }
+
+    /** From now on, all but the superuser need TLS. Gives the server's certificate. */
+    Path requireTls() throws IOException, InterruptedException {
+        Path certificate = data.resolve("server.crt");
+        String request =
+                "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=127.0.0.1 -addext subjectAltName=IP:127.0.0.1";
+        run(
+                asOwner(("openssl " + request).split(" ")),
+                "-keyout",
+                data.resolve("server.key").toString(),
+                "-out",
+                certificate.toString());
+        Files.writeString(
+                data.resolve("pg_hba.conf"),
+                "host all admin 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n");
+        Files.writeString(data.resolve("postgresql.auto.conf"), "ssl = on\n");
+        close();
+        start();
+        return certificate;
     }
 
     /** Debian keeps them off the path. */
@@ -75,11 +104,27 @@ final class Postgres implements AutoCloseable {
         return run(List.of(programs.resolve(program).toString(), "-d", url("admin")), arguments);
     }
 
+    /** Tells whether it was acknowledged. */
+    boolean tryStatement(String sql) {
+        try (Connection connection = DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=admin&sslmode=disable");
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+            return true;
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
     private void server(String program, String... arguments) throws IOException, InterruptedException {
+        run(asOwner(programs.resolve(program).toString(), "-D", data.toString()), arguments);
+    }
+
+    private static List<String> asOwner(String... words) {
         List<String> command = new ArrayList<>(
                 IS_ROOT ? List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups") : List.of());
-        command.addAll(List.of(programs.resolve(program).toString(), "-D", data.toString()));
-        run(command, arguments);
+        command.addAll(List.of(words));
+        return command;
     }
 
     private static String run(List<String> command, String... arguments) throws IOException, InterruptedException {

@@ -1,0 +1,49 @@
+package org.crosswalk.tools.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.crosswalk.tools.postgres.Attachment;
+import org.crosswalk.tools.postgres.Database;
+import org.crosswalk.tools.sheet.Progress;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code crosswalk attach}. */
+@Command(name = "attach", description = "Keeps a PostgreSQL database and a peer equal, both ways, until it is stopped.")
+final class AttachCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private PeerArguments peer;
+
+    @Option(
+            names = "--postgres",
+            required = true,
+            paramLabel = "URL",
+            description = "postgresql://user@host:port/database. The password comes from PGPASSWORD or ~/.pgpass.")
+    private String url;
+
+    @Option(
+            names = "--detach",
+            description = "Instead, removes what attach keeps in the database. The rows stay at both sides.")
+    private boolean detaches;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Attachment attachment = new Attachment(
+                new Database(url, System.getenv()),
+                peer.network.folder,
+                peer.name(),
+                new Progress(spec.commandLine().getErr()));
+        if (detaches) {
+            attachment.detach();
+        } else {
+            attachment.run();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,138 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.api.Status;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.tools.sheet.Progress;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a database and a peer equal, in rounds. After any failure it starts again from what PostgreSQL has stored. */
+public record Attachment(Database database, Path network, String peer, Progress progress) {
+    private static final Duration ROUND = Duration.ofMillis(200);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final double CHORES_A_SECOND = 0.5;
+
+    /** Ends only if it cannot start, or if the two sides no longer have the same tables. */
+    public void run() throws IOException, InterruptedException {
+        try (Reporter reporter = new Reporter(readFolder().client(), progress)) {
+            while (true) {
+                try {
+                    connect(reporter);
+                } catch (SQLException | IOException e) {
+                    String problem = (e instanceof SQLException ? database + ": " : "") + e.getMessage();
+                    if (!reporter.hasStarted()) {
+                        throw new IOException(problem, e);
+                    }
+                    if (reporter.setProblem(problem)) {
+                        progress.note("Trying again: " + problem);
+                    }
+                } catch (RuntimeException e) {
+                    var _ = reporter.setProblem("attach has ended: " + e.getMessage());
+                    throw e;
+                }
+                Thread.sleep(PAUSE_AFTER_FAILURE);
+            }
+        }
+    }
+
+    /** Removes all that {@code attach} keeps in the database. The rows stay at both sides. */
+    public void detach() throws IOException {
+        RemoteTables remote = readFolder();
+        try (Session session = new Session(database)) {
+            Installation.remove(session, remote.peer());
+        } catch (SQLException e) {
+            throw new IOException(database + ": " + e.getMessage(), e);
+        }
+        progress.note("Detached " + database + ".");
+        var _ = remote.client().send("DELETE", "/v1/attachment", new byte[0]);
+    }
+
+    /** It may have changed since the last time. */
+    private RemoteTables readFolder() throws IOException {
+        Peer defined = NetworkReader.read(network).peer(peer);
+        return new RemoteTables(defined, PeerClient.of(network, defined));
+    }
+
+    private void connect(Reporter reporter) throws SQLException, IOException, InterruptedException {
+        RemoteTables remote = readFolder();
+        try (Session session = new Session(database);
+                Session marker = new Session(database)) {
+            Installation installation = Installation.open(
+                    session, remote.peer(), Files.readString(network.resolve("peers", peer, "schema.sql")));
+            if (!reporter.hasStarted()
+                    && session.texts("SHOW max_slot_wal_keep_size").contains("-1")) {
+                progress.note(
+                        "Set max_slot_wal_keep_size, or PostgreSQL's log grows without end while attach is stopped.");
+            }
+            try (Slot slot = new Slot(database, installation)) {
+                reporter.start(session);
+                Outbox outbox = new Outbox(session, installation);
+                exchange(remote, outbox, new Capture(outbox, marker, slot), reporter);
+            } catch (Slot.GapException e) {
+                forget(session, "lsn", e.getMessage());
+            } catch (PeerChanges.GapException _) {
+                forget(session, "event", "the peer has changed too much");
+            }
+        }
+    }
+
+    private void forget(Session session, String place, @Nullable String cause) throws SQLException {
+        progress.note("All rows will be compared, since " + cause + ".");
+        session.rollback();
+        session.run("UPDATE crosswalk.state SET " + place + " = NULL");
+        session.commit();
+    }
+
+    private void exchange(RemoteTables remote, Outbox outbox, Capture capture, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
+        Session session = outbox.session();
+        Installation installation = outbox.installation();
+        // This needs no peer, so the log is freed also while that is away.
+        capture.start(reporter);
+        capture.takeToSend();
+        Holds heldCommits = new Holds(session, installation, "the peer", reporter);
+        PeerWriter toPeer = new PeerWriter(remote, outbox);
+        Sender sender = new Sender(outbox, toPeer, heldCommits, reporter);
+        RowWriter toDatabase = new RowWriter(session, installation, capture, heldCommits);
+        RateLimiter chores = RateLimiter.create(CHORES_A_SECOND);
+        try (Arrivals arrivals = new Arrivals(database, outbox, toPeer, toDatabase, reporter)) {
+            arrivals.resume();
+            sender.findLost();
+            for (boolean wasEqual = false; ; ) {
+                Instant start = Instant.now();
+                Stopwatch round = Stopwatch.createStarted();
+                capture.takeToSend();
+                arrivals.requireUnbroken();
+                sender.send();
+                reporter.sentUntil(start);
+                if (arrivals.write()) {
+                    reporter.arrivedUntil(start);
+                    if (!wasEqual) {
+                        progress.note("Attached: " + database + " and "
+                                + remote.peer().name() + " follow each other.");
+                    }
+                    wasEqual = true;
+                }
+                if (chores.tryAcquire()) {
+                    installation.requireSameShape(session);
+                    Status status = remote.client().status();
+                    arrivals.requireUnbroken();
+                    outbox.prune(status.links().isEmpty() ? 0 : status.onOneDisk());
+                    reporter.save(session);
+                }
+                session.commit();
+                Thread.sleep(ROUND.minus(round.elapsed()));
+            }
+        }
+    }
+}

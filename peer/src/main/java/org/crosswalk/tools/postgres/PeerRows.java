@@ -1,0 +1,97 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.csv.Guard;
+import org.crosswalk.host.csv.HeaderLookalikes;
+import org.crosswalk.host.sql.syntax.SqlText;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+
+/** Reads whole rows from the peer. */
+record PeerRows(RemoteTables remote) {
+    private static final int KEYS_A_QUERY = 500;
+
+    interface Reader {
+        void read(List<RowChange> rows) throws SQLException, IOException;
+    }
+
+    Map<RowKey, List<Value>> find(Collection<RowKey> keys) throws IOException {
+        Map<RowKey, List<Value>> found = new HashMap<>();
+        for (var ofTable : RowKey.byTable(keys).entrySet()) {
+            Table table = remote.table(ofTable.getKey());
+            for (List<List<Value>> part : Lists.partition(ofTable.getValue(), KEYS_A_QUERY)) {
+                String query = "SELECT %s FROM %s WHERE (%s) IN (%s)"
+                        .formatted(
+                                SqlText.columns(table),
+                                SqlText.name(table.name()),
+                                SqlText.columns(table, table.key()),
+                                part.stream().map(SqlText::row).collect(Collectors.joining(", ")));
+                for (List<Value> cells : remote.query(query).rows()) {
+                    List<Value> row = Streams.zip(
+                                    table.columns().stream(),
+                                    cells.stream(),
+                                    (column, cell) -> column.type().fitOrKeep(cell))
+                            .toList();
+                    found.put(new RowKey(table.name(), SharedTable.pick(row, table.key())), row);
+                }
+            }
+        }
+        return found;
+    }
+
+    void scan(SharedTable shared, String activity, Reporter reporter, Reader reader) throws IOException, SQLException {
+        Table table = shared.table();
+        List<String> names = Lists.transform(table.columns(), Table.Column::name);
+        PeerClient.Export export = remote.client().export(table.name());
+        try (CSVParser csv = CSVParser.parse(export.csv(), StandardCharsets.UTF_8, CSVFormat.RFC4180)) {
+            Iterator<CSVRecord> lines = csv.iterator();
+            if (!lines.next().toList().equals(names)) {
+                throw new IOException("the running peer has other columns in " + table.name()
+                        + " than the folder; run 'crosswalk apply'");
+            }
+            HeaderLookalikes lookalikes = new HeaderLookalikes(names);
+            long count = 0;
+            for (var parts = Iterators.partition(lines, Session.ROWS_A_FETCH); parts.hasNext(); ) {
+                List<RowChange> rows = parts.next().stream()
+                        .map(line -> row(shared, lookalikes.read(line.toList(), line.getRecordNumber())))
+                        .map(row -> new RowChange(shared, shared.keyOf(row), null, row))
+                        .toList();
+                reader.read(rows);
+                count += rows.size();
+                reporter.progress(activity + " " + table.name(), count, export.rows());
+            }
+            if (count != export.rows()) {
+                throw new IOException("the export of " + table.name() + " was cut short");
+            }
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static List<Value> row(SharedTable shared, List<String> cells) {
+        return IntStream.range(0, cells.size())
+                .mapToObj(i -> {
+                    Value value = Guard.read(cells.get(i), null);
+                    return value instanceof Value.Text(String text) ? shared.value(i, text) : value;
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,190 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.host.client.ApiException;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Commits changes at the peer, each with what its author saw, and remembers their keys for {@link Arrivals}. */
+final class PeerWriter {
+    private static final Set<String> RACES = Set.of("duplicate_key", "missing_row", "stale");
+    private static final int TRIES_IN_A_RACE = 4;
+    private static final int MAX_KEYS = 200_000;
+
+    private final RemoteTables remote;
+    private final Outbox outbox;
+    private final Comparator<RowChange> order;
+    private @Nullable Set<RowKey> sentKeys = new HashSet<>();
+
+    PeerWriter(RemoteTables remote, Outbox outbox) {
+        this.remote = remote;
+        this.outbox = outbox;
+        // Children change before their parents, so that the peer's foreign keys find nothing left to act on.
+        order = Comparator.<RowChange, Boolean>comparing(change -> change.before() == null)
+                .thenComparing(
+                        change -> change.key().table(),
+                        Ordering.explicit(List.copyOf(
+                                outbox.installation().tables().reversed().keySet())))
+                .thenComparing(change -> change.after() == null);
+    }
+
+    RemoteTables remote() {
+        return remote;
+    }
+
+    /** The peer may show other rows under these keys than it was sent, with no event that says so. Null if they are too many. */
+    @Nullable
+    Set<RowKey> takeSentKeys() {
+        Set<RowKey> keys = sentKeys;
+        sentKeys = new HashSet<>();
+        return keys;
+    }
+
+    void noteSent(Collection<RowChange> changes) {
+        if (sentKeys != null) {
+            sentKeys.addAll(Collections2.transform(changes, RowChange::key));
+            sentKeys = sentKeys.size() > MAX_KEYS ? null : sentKeys;
+        }
+    }
+
+    /** See {@link Holds.Side}. */
+    Optional<String> apply(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
+        try {
+            return applyUnlessTooLarge(id, changes);
+        } catch (ApiException e) {
+            if (e.status() != 413) {
+                throw e;
+            }
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Mostly the peer has the rows that PostgreSQL had, so it is asked for them only after a race. */
+    Optional<String> applyUnlessTooLarge(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
+        List<RowChange> sorted = changes.stream()
+                .filter(change -> !change.isEmpty())
+                .sorted(order)
+                .toList();
+        Optional<String> unfit =
+                sorted.stream().flatMap(PeerWriter::unfitValues).findFirst();
+        if (unfit.isPresent()) {
+            return unfit;
+        }
+        Predicate<RowChange> hasRow = change -> change.before() != null;
+        for (int tries = 1; ; tries++) {
+            try {
+                commit(id, sorted, hasRow);
+                noteSent(changes);
+                return Optional.empty();
+            } catch (ApiException e) {
+                outbox.dropOrphans(id);
+                if (e.status() != 409) {
+                    throw e;
+                }
+                if (!RACES.contains(e.code()) || tries == TRIES_IN_A_RACE) {
+                    return Optional.of(String.valueOf(e.getMessage()));
+                }
+            }
+            var present = new PeerRows(remote).find(Lists.transform(sorted, RowChange::key));
+            hasRow = change -> present.get(change.key()) instanceof List<Value> row
+                    && !(change.isFill()
+                            && row.get(change.changedColumns().getFirst()).isReal());
+        }
+    }
+
+    private static Stream<String> unfitValues(RowChange change) {
+        List<Value> row = Objects.requireNonNullElse(change.after(), List.of());
+        Table table = change.shared().table();
+        return IntStream.range(0, row.size())
+                .filter(i -> isUnfit(table, i, row)
+                        && (!change.isUpdate() || change.changedColumns().contains(i)))
+                .mapToObj(i ->
+                        table.name() + "." + table.columns().get(i).name() + " cannot be " + Values.text(row.get(i)));
+    }
+
+    private static boolean isUnfit(Table table, int column, List<Value> row) {
+        return row.get(column) instanceof Value.Text
+                && table.columns().get(column).type().kind() != Type.Kind.TEXT;
+    }
+
+    private void commit(UUID id, List<RowChange> changes, Predicate<RowChange> hasRow)
+            throws SQLException, IOException {
+        List<RowChange> orphans = changes.stream()
+                .filter(change -> change.isUpdate() && !change.isFill() && !hasRow.test(change))
+                .toList();
+        if (!orphans.isEmpty()) {
+            outbox.orphan(id, orphans);
+            outbox.session().commit();
+        }
+        List<Edit> edits = changes.stream()
+                .flatMap(change -> edits(change, hasRow.test(change)).stream())
+                .toList();
+        if (!edits.isEmpty()) {
+            outbox.markSent(id, changes, post(id, edits));
+        }
+    }
+
+    private static List<Edit> edits(RowChange change, boolean hasRow) {
+        Table table = change.shared().table();
+        List<Value> key = change.key().values();
+        List<Value> before = change.before();
+        List<Value> after = change.after();
+        if (after == null) {
+            return hasRow ? List.of(new Edit.Delete(table, key, true)) : List.of();
+        }
+        if (before == null) {
+            return hasRow
+                    ? List.of(
+                            new Edit.Expect(table, key, null, true),
+                            new Edit.Upsert(
+                                    table,
+                                    SharedTable.cells(after, i -> after.get(i).isReal())))
+                    : List.of(new Edit.Insert(table, SharedTable.cells(after, _ -> true)));
+        }
+        List<Integer> columns = change.changedColumns();
+        Map<Integer, Value> seen = SharedTable.cells(before, columns::contains);
+        seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
+        return hasRow
+                ? List.of(
+                        new Edit.Expect(table, key, seen, !change.isFill()),
+                        new Edit.Update(table, key, SharedTable.cells(after, columns::contains)))
+                : List.of();
+    }
+
+    private String post(UUID id, List<Edit> edits) throws IOException {
+        try {
+            return remote.client()
+                    .commit(Json.bytes(out -> RemoteTables.write(out, id.toString(), edits)))
+                    .path("transaction")
+                    .asText();
+        } catch (ApiException e) {
+            if (!e.code().equals("id_reused")) {
+                throw e;
+            }
+            // An earlier try got through, with the edits that the peer's rows called for then.
+            return "";
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A row before and after, where null is an absent row. */
+record RowChange(
+        SharedTable shared,
+        RowKey key,
+        @Nullable List<Value> before,
+        @Nullable List<Value> after) {
+    /** A row with more text than this counts as several where memory is bounded. */
+    static final double CHARS_OF_A_ROW = 500;
+
+    /** One change for each row, from its first state to its last. */
+    static Map<RowKey, RowChange> net(Iterable<RowChange> changes) {
+        Map<RowKey, RowChange> net = new LinkedHashMap<>();
+        changes.forEach(change -> net.merge(change.key, change, RowChange::then));
+        return net;
+    }
+
+    static Collection<List<RowChange>> byTable(Collection<RowChange> changes) {
+        return changes.stream()
+                .collect(Collectors.groupingBy(change -> change.key.table()))
+                .values();
+    }
+
+    /** What the other side has changed between the two is no part of the result. */
+    RowChange then(RowChange later) {
+        if (!later.isUpdate() || after == null) {
+            return with(before, later.after);
+        }
+        return with(
+                before == null ? null : with(after, before).appliedTo(later.before),
+                later.appliedTo(appliedTo(later.before)));
+    }
+
+    RowChange with(@Nullable List<Value> otherBefore, @Nullable List<Value> otherAfter) {
+        return new RowChange(shared, key, otherBefore, otherAfter);
+    }
+
+    boolean isUpdate() {
+        return before != null && after != null;
+    }
+
+    /** Whether it gives a placeholder an id. */
+    boolean isFill() {
+        return before != null && Iterables.any(before, Value.Placeholder.class::isInstance);
+    }
+
+    boolean isEmpty() {
+        return Objects.equals(before, after);
+    }
+
+    /** None, unless it is an update. */
+    List<Integer> changedColumns() {
+        List<Integer> columns = new ArrayList<>();
+        if (before != null && after != null) {
+            for (int i = 0; i < after.size(); i++) {
+                if (!after.get(i).equals(before.get(i))) {
+                    columns.add(i);
+                }
+            }
+        }
+        return columns;
+    }
+
+    /** An update sets only the cells that it changes, and brings no row back. */
+    @Nullable
+    List<Value> appliedTo(@Nullable List<Value> row) {
+        if (before == null || after == null) {
+            return after;
+        }
+        if (row == null) {
+            return null;
+        }
+        List<Value> changed = new ArrayList<>(row);
+        for (int column : changedColumns()) {
+            changed.set(column, after.get(column));
+        }
+        return changed;
+    }
+
+    /** In rows. */
+    static double weight(@Nullable List<Value> row) {
+        long chars = 0;
+        for (Value value : row == null ? List.<Value>of() : row) {
+            chars += value instanceof Value.Text(String text) ? text.length() : 0;
+        }
+        return Math.max(1, chars / CHARS_OF_A_ROW);
+    }
+}
