@@ -1,6 +1,5 @@
 package org.crosswalk.core.edit;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,7 +66,12 @@ final class Draft {
     }
 
     boolean hasTyped(int[] columns) {
-        return Arrays.stream(columns).anyMatch(typed::get);
+        for (int column : columns) {
+            if (typed.get(column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasTypedAValue() {

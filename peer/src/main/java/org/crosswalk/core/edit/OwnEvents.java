@@ -110,8 +110,8 @@ final class OwnEvents {
     private void fill(Draft draft) {
         for (int c : draft.rel.key) {
             Value spelled = draft.spelled[c];
-            boolean pins = draft.hasTypedAValue()
-                    && Unknown.isNameless(spelled)
+            boolean pins = Unknown.isNameless(spelled)
+                    && draft.hasTypedAValue()
                     && draft.values[c].isReal()
                     && shown.binding.isFound(spelled);
             if ((draft.isFilled || pins) && !draft.rel.isReference[c] && Unknown.canBeBound(spelled)) {
@@ -217,11 +217,13 @@ final class OwnEvents {
 
     /** A value that another peer has given too replaces nothing. */
     private Tau sawInJoined(List<Image> met, Draft draft, int column) {
-        return met.stream()
-                .filter(row -> !row.values()[column].equals(draft.values[column])
-                        || row.winner(column).route().size() == 1)
-                .map(row -> saw(row.cells().get(column)))
-                .reduce(Tau.NONE, Tau::max);
+        return met.isEmpty()
+                ? Tau.NONE
+                : met.stream()
+                        .filter(row -> !row.values()[column].equals(draft.values[column])
+                                || row.winner(column).route().size() == 1)
+                        .map(row -> saw(row.cells().get(column)))
+                        .reduce(Tau.NONE, Tau::max);
     }
 
     /** An own row keeps its default for good. Null if that is the one that its column came with. */

@@ -58,11 +58,13 @@ final class Announcements {
                         .filter(Unknown.SHARED::is)
                         .forEach(old -> tellLike(one, old));
             }
+            tables.world.beginQuestion(one.placeholder());
+            List<Cell> all = tables.world.endQuestion(tables.binding.offers(one.placeholder()));
+            if (all.isEmpty()) {
+                continue;
+            }
             int place = Route.place(plan.atlas.idOfBindings(one.peer()), Binding.OFFER);
-            List<Cell> offers = rel
-                    .authors
-                    .front(tables.world.about(one.placeholder(), () -> tables.binding.offers(one.placeholder())))
-                    .stream()
+            List<Cell> offers = rel.authors.front(all).stream()
                     .filter(offer -> !offer.route().wasIn(place))
                     .filter(offer -> !offer.value().isReal() || speaker.stillShows(one) || hasTold(one, offer.value()))
                     .map(offer -> offer.by(offer.route().plus(place), offer.taint()))

@@ -39,6 +39,8 @@ public final class Binding {
             .thenComparing(Unknown::isNameless)
             .thenComparing(value -> value.isReal() ? "" : Values.text(value));
 
+    private static final Comparator<Value> BY_HASH = Comparator.comparingInt(Value::hashCode);
+
     /** A fill whose id another row, or an earlier fill, has. It is a fault unless its own row was away when the two met. */
     public record Clash(Rel rel, Value rival, boolean isFault) {}
 
@@ -77,7 +79,11 @@ public final class Binding {
 
     /** A code's id. Any other value is itself. */
     public Value local(Value value) {
-        return Unknown.CODE.is(value) ? world.about(value, () -> localAt(value, Life.NOW)) : value;
+        if (!Unknown.CODE.is(value)) {
+            return value;
+        }
+        world.beginQuestion(value);
+        return world.endQuestion(localAt(value, Life.NOW));
     }
 
     /** The id of a row that left at this time. */
@@ -98,7 +104,8 @@ public final class Binding {
         }
         Value known = resolved.get(value);
         if (known == null) {
-            known = world.about(value, () -> follow(localAt(value, Life.NOW)));
+            world.beginQuestion(value);
+            known = world.endQuestion(follow(localAt(value, Life.NOW)));
             resolved.put(value, known);
         }
         return known;
@@ -230,7 +237,8 @@ public final class Binding {
         Value meant = resolve(value);
         List<Value> known = spelled.get(meant);
         if (known == null) {
-            known = world.about(value, () -> searchSpellings(meant));
+            world.beginQuestion(value);
+            known = world.endQuestion(searchSpellings(meant));
             spelled.put(meant, known);
         }
         return known.contains(value) ? known : State.plus(known, value);
@@ -238,9 +246,12 @@ public final class Binding {
 
     private List<Value> searchSpellings(Value meant) {
         List<Value> found = everBoundTo(meant);
-        found.removeIf(
-                candidate -> !candidate.equals(meant) && !resolve(candidate).equals(meant));
-        found.sort(Comparator.comparingInt(Value::hashCode));
+        for (int i = found.size() - 1; i > 0; i--) {
+            if (!resolve(found.get(i)).equals(meant)) {
+                found.remove(i);
+            }
+        }
+        found.sort(BY_HASH);
         return found;
     }
 

@@ -94,11 +94,14 @@ final class Claimant {
     private void sendValues(Address to) {
         boolean isLate = derivation.ghost() != null && !isReturn();
         Map<Address, Cell[]> said = new News(derivation, translation, destination).all(to);
-        said.forEach((address, cells) -> give(
-                address,
-                isReturn() || isLate
-                        ? Claim.patch(address.birth(), isLate ? Claim.LATE : 0, cells)
-                        : provenance.support(address, cells)));
+        for (Map.Entry<Address, Cell[]> each : said.entrySet()) {
+            Address address = each.getKey();
+            give(
+                    address,
+                    isReturn() || isLate
+                            ? Claim.patch(address.birth(), isLate ? Claim.LATE : 0, each.getValue())
+                            : provenance.support(address, each.getValue()));
+        }
         for (Given name : translation.terms().names()) {
             if (!said.isEmpty()
                     && !isLate

@@ -50,14 +50,14 @@ record Derivation(
         int position = row.rel().keyPlace[spot.column()];
         if (spot.atom() == target.anchor
                 && position >= 0
-                && !witness.equals(row.witnesses().getFirst())) {
+                && !witness.is(row.witnesses().get(0))) {
             return List.of(witness.claim().support().with(witness.part().key().get(position), Cell.Kind.ENTERED));
         }
         List<Cell> cells = row.cells().get(spot.column());
         if (spot.atom() == target.anchor
+                && row.rel().naming != null
                 && row.parts().size() > 1
                 && cells.getFirst().verb() == Cell.Verb.UPDATE
-                && row.rel().naming != null
                 && Arrays.stream(row.rel().naming).anyMatch(column -> column == spot.column())
                 && new Tables(speaker.plan, tables.world, true)
                                 .row(row.rel(), witness.part().key())
@@ -76,7 +76,7 @@ record Derivation(
     Cell input(Spot spot, Map<Spot, Cell> losers) {
         return !losers.isEmpty() && losers.get(spot) instanceof Cell loser
                 ? loser
-                : read(spot).getFirst();
+                : read(spot).get(0);
     }
 
     static boolean hasBeenThere(Target target, Image.Witness witness) {

@@ -1,7 +1,9 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 
 /**
  * A claim on its way from the item that gives it.
@@ -29,13 +31,48 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
                         && head == g.head
                         && line == g.line
                         && source == g.source
-                        && row.equals(g.row)
-                        && subject.equals(g.subject)
+                        && Values.areEqual(row, g.row)
+                        && Values.areEqual(subject, g.subject)
                         && claim.equals(g.claim));
     }
 
     /** Equal for two versions of one claim. */
     Object identity() {
-        return isCounted() ? List.of(peer, head, row, claim) : List.of(peer, head, row, source, claim.birth());
+        return new Identity(this, isCounted() ? claim : claim.birth());
+    }
+
+    /** Equal for all claims of one source to one row. */
+    Object place() {
+        return new Identity(this, Tau.NONE);
+    }
+
+    private record Identity(Given given, Object detail) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Identity that
+                    && given.peer == that.given.peer
+                    && given.head == that.given.head
+                    && given.source == that.given.source
+                    && Values.areEqual(given.row, that.given.row)
+                    && detail.equals(that.detail);
+        }
+
+        /** A claim's provenance is dear to hash, and its values mostly tell it from others. */
+        @Override
+        public int hashCode() {
+            int hash = (given.peer * 31 + given.head) * 31 + given.source;
+            for (int i = 0, count = given.row.size(); i < count; i++) {
+                hash = hash * 31 + given.row.get(i).hashCode();
+            }
+            if (!(detail instanceof Claim claim)) {
+                return hash + detail.hashCode();
+            }
+            for (Cell cell : claim.cells()) {
+                hash = cell == null
+                        ? hash
+                        : hash * 31 + cell.value().hashCode() + cell.age().hashCode();
+            }
+            return hash + claim.member().hashCode() + claim.birth().hashCode();
+        }
     }
 }

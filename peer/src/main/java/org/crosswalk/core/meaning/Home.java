@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.core.program.Places;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,10 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, bo
     static final int GUARDS = Places.NO_TABLE;
 
     static @Nullable Home in(List<Home> homes, int table) {
-        for (int i = 0; i < homes.size(); i++) {
-            if (homes.get(i).table == table) {
-                return homes.get(i);
+        for (int i = 0, count = homes.size(); i < count; i++) {
+            Home home = homes.get(i);
+            if (home.table == table) {
+                return home;
             }
         }
         return null;
@@ -38,7 +40,7 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, bo
                         && birth.equals(home.birth)
                         && isOriginal == home.isOriginal
                         && canMove == home.canMove
-                        && key.equals(home.key));
+                        && Values.areEqual(key, home.key));
     }
 
     @Override

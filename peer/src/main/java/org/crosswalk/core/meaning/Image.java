@@ -20,6 +20,12 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
 
     /** One support. */
     public record Witness(Piece part, Statement statement) {
+        /** An image has each of its witnesses once, so a comparison of their contents can be spared. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean is(Witness other) {
+            return this == other;
+        }
+
         public Claim claim() {
             return statement.claim();
         }
@@ -43,15 +49,15 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
     }
 
     public Life life() {
-        return parts.getFirst().life;
+        return parts.get(0).life;
     }
 
     public Cell winner(int column) {
-        return cells.get(column).getFirst();
+        return cells.get(column).get(0);
     }
 
     public Claim support() {
-        return witnesses.getFirst().claim();
+        return witnesses.get(0).claim();
     }
 
     /** The part that was inserted here, under the key that it was given then; or null. */

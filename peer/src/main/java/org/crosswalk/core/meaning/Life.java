@@ -44,6 +44,8 @@ public final class Life {
     /** Its merge, kept for when no other life joins it. */
     @Nullable
     Image alone;
+    /** That merge is the whole row: it has not moved, and has no placeholder to resolve. */
+    boolean isFinal;
 
     public boolean isLive() {
         return left.equals(NOW);

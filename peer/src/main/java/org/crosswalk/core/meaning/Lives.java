@@ -65,7 +65,7 @@ final class Lives {
                 lives.add(ghost);
             }
         }
-        return lives;
+        return lives.size() == 1 ? List.of(lives.get(0)) : lives;
     }
 
     /**
@@ -149,6 +149,7 @@ final class Lives {
         }
         Life former = first != null && first.isLive() ? first : null;
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
+        life.statements = life.statements.size() == 1 ? List.of(life.statements.get(0)) : life.statements;
         life.since = former != null ? former.since : state.txn;
         if (first != null) {
             life.arrivals = former != null ? first.arrivals : plus(first.arrivals, first.since);

@@ -14,8 +14,17 @@ final class Merge {
     static Image of(Rel rel, List<Value> key, Life life) {
         if (life.alone == null) {
             life.alone = of(rel, List.of(new Image.Piece(key, life)), 1);
+            life.isFinal = !life.isMoved();
+            for (Value value : life.alone.values()) {
+                life.isFinal &= !Unknown.canBeBound(value);
+            }
         }
         return life.alone;
+    }
+
+    static boolean isFinal(Rel rel, List<Value> key, Life life) {
+        of(rel, key, life);
+        return life.isFinal;
     }
 
     /** Only the first {@code stating} parts give their statements. */
@@ -45,18 +54,19 @@ final class Merge {
                             ? List.of(
                                     exists.with(Value.NULL, Cell.Kind.NULL).by(Route.of(rel.place(c)), exists.taint()))
                             : cell);
-            values[c] = cells.getLast().getFirst().value();
+            values[c] = cell.isEmpty() ? Value.NULL : cell.get(0).value();
         }
-        return new Image(rel, parts, witnesses, cells, values);
+        return new Image(rel, parts, witnesses.size() == 1 ? List.of(first) : witnesses, cells, values);
     }
 
     /** All values of a column, the strongest first, by the trust of this table. */
     static List<Cell> cell(Rel rel, List<Image.Piece> parts, List<Image.Witness> witnesses, int column) {
         List<Cell> cells = new ArrayList<>(2);
-        List<Cell> typed = new ArrayList<>();
+        List<Cell> typed = new ArrayList<>(0);
         Cell filler = null;
         boolean isOwn = false;
-        for (Image.Witness witness : witnesses) {
+        for (int w = 0; w < witnesses.size(); w++) {
+            Image.Witness witness = witnesses.get(w);
             isOwn |= witness.statement().isOwn();
             Cell said = witness.claim().cell(column);
             if (said == null) {
@@ -70,7 +80,11 @@ final class Merge {
             }
         }
         hear(rel, filler, cells);
-        for (Image.Piece part : parts) {
+        for (int p = 0; p < parts.size(); p++) {
+            Image.Piece part = parts.get(p);
+            if (part.life().patches.isEmpty() && part.life().marks.isEmpty()) {
+                continue;
+            }
             for (Claim patch : part.life().patches) {
                 Cell said = patch.cell(column);
                 if (said != null && (!patch.is(Claim.LATE) || countsLate(said, part, parts, isOwn))) {
@@ -89,7 +103,9 @@ final class Merge {
                 i = -1;
             }
         }
-        if (!typed.isEmpty()) {
+        if (typed.size() == 1 && cells.isEmpty()) {
+            cells.add(typed.get(0));
+        } else if (!typed.isEmpty()) {
             type(typed, cells, filler);
         }
         if (rel.isRetyped(column)) {
@@ -99,7 +115,7 @@ final class Merge {
             dropResultsOfOperands(cells);
             cells.sort(rel.trust::compareStrength);
         }
-        return cells;
+        return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
     private static void hear(Rel rel, @Nullable Cell chain, List<Cell> cells) {

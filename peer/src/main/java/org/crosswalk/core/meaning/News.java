@@ -213,7 +213,12 @@ final class News {
             }
         }
         if (!cells.isEmpty()) {
-            said.computeIfAbsent(to, _ -> new Cell[target.formulas.length])[formula.column()] = Cell.chain(
+            Cell[] row = said.get(to);
+            if (row == null) {
+                row = new Cell[target.formulas.length];
+                said.put(to, row);
+            }
+            row[formula.column()] = Cell.chain(
                     cells.size() == 1 ? cells : cells.stream().distinct().toList());
         }
     }

@@ -1,7 +1,7 @@
 package org.crosswalk.core.meaning;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.checkIndex;
+
 import java.util.List;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.store.Decoder;
@@ -24,8 +24,12 @@ public final class Packing {
     private final Tau txn;
     private final Tau[] stamps = new Tau[12];
     private int stampCount = 2;
-    private final List<Route> routes = new ArrayList<>();
-    private final List<Value> values = new ArrayList<>();
+    private final Route[] routes = new Route[MOST_REMEMBERED];
+    private int routeCount;
+    private final Value[] values = new Value[MOST_REMEMBERED];
+    private int valueCount;
+    /** Most cells of a record have the same. */
+    private Stamps lastCauses = Stamps.NONE;
 
     public Packing(Tau txn) {
         stamps[0] = Tau.NONE;
@@ -40,10 +44,11 @@ public final class Packing {
         if (claim.exists()) {
             write(out, claim.support());
             out.number(claim.depth()).number(claim.homes().size());
-            for (Home home : claim.homes()) {
+            for (int i = 0, count = claim.homes().size(); i < count; i++) {
+                Home home = claim.homes().get(i);
                 writeStamp(out.number(home.table()), home.birth());
                 out.number(home.key().size() << 2 | (home.canMove() ? 2 : 0) | (home.isOriginal() ? 1 : 0));
-                home.key().forEach(value -> write(out, value));
+                writeEach(out, home.key());
             }
         }
         out.number(claim.cells().length);
@@ -99,11 +104,14 @@ public final class Packing {
             write(out, cell.needs());
             writeStamp(cell.taint().write(out), cell.saw());
         }
-        int known = routes.lastIndexOf(cell.route());
-        out.number(known + 1);
-        if (known < 0) {
-            cell.route().write(out, routes.isEmpty() ? Route.EMPTY : routes.getLast());
-            remember(routes, cell.route());
+        int known = routeCount;
+        while (known > 0 && !routes[known - 1].equals(cell.route())) {
+            known--;
+        }
+        out.number(known);
+        if (known == 0) {
+            cell.route().write(out, lastRoute());
+            remember(cell.route());
         }
         if (cell.next() != null) {
             write(out, cell.next());
@@ -119,14 +127,12 @@ public final class Packing {
         Value value = readValue(in);
         Tau author = readStamp(in);
         Tau age = isPlain ? author : readStamp(in);
-        Stamps causes = isPlain ? Stamps.of(author) : readStamps(in);
+        Stamps causes = isPlain ? causedBy(author) : readStamps(in);
         Stamps needs = !isPlain ? readStamps(in) : (head & HAS_NEEDS) != 0 ? causes : Stamps.NONE;
         Taint taint = isPlain ? Taint.NONE : Taint.read(in);
         Tau saw = isPlain ? Tau.NONE : readStamp(in);
         int known = in.integer();
-        Route route = known > 0
-                ? routes.get(known - 1)
-                : remember(routes, Route.read(in, routes.isEmpty() ? Route.EMPTY : routes.getLast()));
+        Route route = known > 0 ? routes[checkIndex(known - 1, routeCount)] : remember(Route.read(in, lastRoute()));
         return new Cell(
                 value,
                 KINDS[head & 7],
@@ -142,8 +148,11 @@ public final class Packing {
     }
 
     public void write(Encoder out, List<Value> key) {
-        out.number(key.size());
-        for (int i = 0; i < key.size(); i++) {
+        writeEach(out.number(key.size()), key);
+    }
+
+    private void writeEach(Encoder out, List<Value> key) {
+        for (int i = 0, count = key.size(); i < count; i++) {
             write(out, key.get(i));
         }
     }
@@ -153,6 +162,9 @@ public final class Packing {
     }
 
     private List<Value> readKey(Decoder in, int size) {
+        if (size == 1 || size == 2) {
+            return size == 1 ? List.of(readValue(in)) : List.of(readValue(in), readValue(in));
+        }
         Value[] key = new Value[size];
         for (int i = 0; i < key.length; i++) {
             key[i] = readValue(in);
@@ -161,24 +173,45 @@ public final class Packing {
     }
 
     private void write(Encoder out, Value value) {
-        int known = values.indexOf(value);
-        if (known >= 0) {
+        int known = 0;
+        while (known < valueCount && (values[known].getClass() != value.getClass() || !values[known].equals(value))) {
+            known++;
+        }
+        if (known < valueCount) {
             out.octet(128 + known);
         } else {
-            out.value(remember(values, value));
+            out.value(remember(value));
         }
     }
 
     private Value readValue(Decoder in) {
         int tag = in.octet();
-        return tag >= 128 ? values.get(tag - 128) : remember(values, in.value(tag));
+        return tag >= 128 ? values[checkIndex(tag - 128, valueCount)] : remember(in.value(tag));
     }
 
-    private static <T> T remember(List<T> known, T item) {
-        if (known.size() < MOST_REMEMBERED) {
-            known.add(item);
+    private Value remember(Value value) {
+        if (valueCount < values.length) {
+            values[valueCount++] = value;
         }
-        return item;
+        return value;
+    }
+
+    private Route remember(Route route) {
+        if (routeCount < routes.length) {
+            routes[routeCount++] = route;
+        }
+        return route;
+    }
+
+    private Route lastRoute() {
+        return routeCount == 0 ? Route.EMPTY : routes[routeCount - 1];
+    }
+
+    private Stamps causedBy(Tau author) {
+        if (lastCauses.size() == 0 || !lastCauses.last().equals(author)) {
+            lastCauses = Stamps.of(author);
+        }
+        return lastCauses;
     }
 
     private void write(Encoder out, Stamps some) {
@@ -190,8 +223,10 @@ public final class Packing {
 
     private Stamps readStamps(Decoder in) {
         Tau[] sorted = new Tau[in.count()];
-        Arrays.setAll(sorted, _ -> readStamp(in));
-        return new Stamps(sorted);
+        for (int i = 0; i < sorted.length; i++) {
+            sorted[i] = readStamp(in);
+        }
+        return sorted.length == 0 ? Stamps.NONE : new Stamps(sorted);
     }
 
     private void writeStamp(Encoder out, Tau tau) {

@@ -188,7 +188,8 @@ public final class Plan {
                 return true;
             }
             for (List<Cell> cells : Merge.of(rel, key, life).cells()) {
-                for (Cell cell : cells) {
+                for (int i = 0, count = cells.size(); i < count; i++) {
+                    Cell cell = cells.get(i);
                     if (Unknown.SHARED.is(cell.value())
                             || (Unknown.isNameless(cell.value())
                                     && (rel.key.length < rel.width || !rel.sameRows.isEmpty()))) {

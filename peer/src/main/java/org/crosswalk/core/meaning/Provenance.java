@@ -97,7 +97,7 @@ final class Provenance {
             if (!Derivation.hasBeenThere(target, other)) {
                 boolean isReceivers = other.claim().root().origin() == target.peer
                         && target.peer != speaker.plan.self
-                        && !other.equals(witness);
+                        && !other.is(witness);
                 boolean countsMembers = !anchor.rel().isParent && !other.claim().is(Claim.DEDUCED);
                 latest = Tau.max(latest, isReceivers ? Tau.NONE : other.latest(anchor.rel()));
                 latest = Tau.max(
@@ -254,8 +254,7 @@ final class Provenance {
                 && parent.life().isLive()
                 && parent.life()
                         .route
-                        .tables()
-                        .anyMatch(table -> table != rule.tables[atom] && atlas.supports(target.table, table));
+                        .anyTable(table -> table != rule.tables[atom] && atlas.supports(target.table, table));
         for (int i = isGatheredFurtherOn ? 0 : -1; i < parent.life().homes.size(); i++) {
             int table = i < 0 ? rule.tables[atom] : parent.life().homes.get(i).table();
             if ((i < 0 || parent.life().homes.get(i).isOriginal()) && isRemembered(table)) {

@@ -83,19 +83,23 @@ final class Restraint {
             return wanted.restrained(last.flips(), 0);
         }
         Map<Object, Given> next = new HashMap<>();
-        wanted.claims().forEach(given -> next.put(Speaker.place(given), given));
+        for (Given given : wanted.claims()) {
+            next.put(given.place(), given);
+        }
         if (last.flips() < MOST_FLIPS) {
-            boolean takesBack = fallsBehind
-                    || last.claims().stream()
-                            .anyMatch(was -> canFlip(was)
-                                    && !(next.get(Speaker.place(was)) instanceof Given is
-                                            && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
+            boolean takesBack = fallsBehind;
+            for (Given was : last.claims()) {
+                takesBack = takesBack
+                        || (canFlip(was)
+                                && !(next.get(was.place()) instanceof Given is
+                                        && (isDeeper(is, was) || is.equals(was) || bindsAlike(is, was))));
+            }
             return wanted.restrained(last.flips() + (takesBack ? 1 : 0), 0);
         }
         // From here on its claims can only deepen or end.
         List<Given> kept = last.claims().stream()
-                .filter(was -> canFlip(was) && !isDeduced(was) && next.containsKey(Speaker.place(was)))
-                .map(was -> next.get(Speaker.place(was)) instanceof Given is && isDeeper(is, was) ? is : was)
+                .filter(was -> canFlip(was) && !isDeduced(was) && next.containsKey(was.place()))
+                .map(was -> next.get(was.place()) instanceof Given is && isDeeper(is, was) ? is : was)
                 .distinct()
                 .toList();
         Set<Object> facts = last.claims().stream()

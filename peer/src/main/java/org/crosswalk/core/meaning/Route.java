@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import static org.crosswalk.core.program.Places.TABLE_SHIFT;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Places;
 import org.crosswalk.core.store.Decoder;
@@ -102,6 +103,15 @@ public final class Route {
                 .distinct();
     }
 
+    boolean anyTable(IntPredicate test) {
+        for (int step : steps) {
+            if ((step & BESIDE) == 0 && test.test(step >> TABLE_SHIFT)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether it has all of the other's places. */
     boolean covers(Route other) {
         for (int step : other.steps) {
@@ -174,8 +184,10 @@ public final class Route {
     void write(Encoder out, Route like) {
         out.number(steps.length << 2 | (isReturned ? 2 : 0) | (isCopy ? 1 : 0));
         int table = -1;
+        int next = 0;
         for (int step : steps) {
-            boolean isForeseen = step >> TABLE_SHIFT == like.tableAfter(table);
+            next = like.stepAfter(table, next);
+            boolean isForeseen = step >> TABLE_SHIFT == like.tableAt(next, table);
             out.number((step & (1 << TABLE_SHIFT) - 1) << 1 | (isForeseen ? 1 : 0));
             if (!isForeseen) {
                 out.number((step >> TABLE_SHIFT) - table);
@@ -184,13 +196,17 @@ public final class Route {
         }
     }
 
-    private int tableAfter(int table) {
-        for (int step : steps) {
-            if (step >> TABLE_SHIFT > table && (step & BESIDE) == 0) {
-                return step >> TABLE_SHIFT;
-            }
+    /** The position of the first step in a later table, looking from a position on. */
+    private int stepAfter(int table, int from) {
+        int at = from;
+        while (at < steps.length && (steps[at] >> TABLE_SHIFT <= table || (steps[at] & BESIDE) != 0)) {
+            at++;
         }
-        return table;
+        return at;
+    }
+
+    private int tableAt(int at, int otherwise) {
+        return at < steps.length ? steps[at] >> TABLE_SHIFT : otherwise;
     }
 
     public static Route read(Decoder in) {
@@ -200,9 +216,10 @@ public final class Route {
     static Route read(Decoder in, Route like) {
         int head = in.integer();
         int[] steps = new int[in.within(head >> 2)];
-        for (int i = 0, table = -1; i < steps.length; i++) {
+        for (int i = 0, table = -1, next = 0; i < steps.length; i++) {
             int step = in.integer();
-            table = (step & 1) != 0 ? like.tableAfter(table) : table + in.integer();
+            next = like.stepAfter(table, next);
+            table = (step & 1) != 0 ? like.tableAt(next, table) : table + in.integer();
             steps[i] = table << TABLE_SHIFT | step >> 1;
         }
         return new Route(steps, (head & 2) != 0, (head & 1) != 0);

@@ -15,7 +15,20 @@ final class Rules {
     record Scout(int peer, int column, @Nullable Rel parent, int nameColumn) {}
 
     /** The rows of a guard's table that have a constant at this place of their key. */
-    record Guarded(Rel rel, int keyPlace, Value constant) {}
+    record Guarded(Rel rel, int keyPlace, Value constant) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Guarded that
+                    && rel == that.rel
+                    && keyPlace == that.keyPlace
+                    && constant.equals(that.constant);
+        }
+
+        @Override
+        public int hashCode() {
+            return 2 * rel.index + keyPlace + constant.hashCode();
+        }
+    }
 
     /** Those that one table drives to one side, with those apart that a guard's constant picks. */
     private static final class Driven {
@@ -86,12 +99,15 @@ final class Rules {
             return all.always;
         }
         List<Join> joins = new ArrayList<>(all.always);
-        all.picked.forEach((guard, byConstant) -> {
+        for (Map.Entry<Join.Switch, Map<Value, List<Join>>> each : all.picked.entrySet()) {
+            Join.Switch guard = each.getKey();
             for (Image row : tables.find(
                     guard.access(), List.of(guard.access().probe(0, driver.values()[guard.driverColumn()])))) {
-                joins.addAll(byConstant.getOrDefault(row.values()[guard.constantColumn()], List.of()));
+                if (each.getValue().get(row.values()[guard.constantColumn()]) instanceof List<Join> picked) {
+                    joins.addAll(picked);
+                }
             }
-        });
+        }
         return joins;
     }
 

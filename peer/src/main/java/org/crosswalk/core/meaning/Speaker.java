@@ -11,6 +11,7 @@ import org.crosswalk.core.program.Target;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,10 +159,7 @@ public final class Speaker {
         Image row = speakFor(tables);
         lapses.recall();
         for (Given name : names) {
-            if (claims.stream()
-                    .noneMatch(given -> given.head() == name.head()
-                            && given.claim().exists()
-                            && given.row().equals(name.row()))) {
+            if (!supports(name)) {
                 give(name);
             }
         }
@@ -179,6 +177,15 @@ public final class Speaker {
             }
             announcements.tellBindings();
         }
+    }
+
+    private boolean supports(Given name) {
+        for (Given given : claims) {
+            if (given.head() == name.head() && given.claim().exists() && Values.areEqual(given.row(), name.row())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns its live row, or null. */
@@ -247,7 +254,7 @@ public final class Speaker {
 
     /** Of two matches that give one claim, the shallower support counts, and then the later values. */
     void give(Given given) {
-        Integer known = places.putIfAbsent(given.isCounted() ? given.identity() : place(given), claims.size());
+        Integer known = places.putIfAbsent(given.isCounted() ? given.identity() : given.place(), claims.size());
         if (known == null) {
             claims.add(given);
             return;
@@ -277,10 +284,6 @@ public final class Speaker {
                                 .isBefore(claims.get(known).claim().member()))) {
             claims.set(known, given);
         }
-    }
-
-    static Object place(Given given) {
-        return List.of(given.peer(), given.head(), given.row(), given.source());
     }
 
     /** Says what a placeholder names, unless a support turns out to say so. */
@@ -332,7 +335,7 @@ public final class Speaker {
                 && !given.isCounted()
                 && given.head() != Plan.SCOUT
                 && plan.computesOnACycle(given.head())
-                && places.containsKey(place(given));
+                && places.containsKey(given.place());
     }
 
     List<Said.Told> told() {

@@ -33,7 +33,9 @@ public final class Stamps {
     }
 
     public boolean has(Tau stamp) {
-        return Arrays.binarySearch(sorted, stamp) >= 0;
+        return sorted.length == 1
+                ? sorted[0].equals(stamp)
+                : sorted.length > 0 && Arrays.binarySearch(sorted, stamp) >= 0;
     }
 
     public boolean hasAll(Stamps others) {

@@ -141,9 +141,8 @@ public final class State {
     }
 
     public @Nullable Life live(Rel rel) {
-        return lives(rel).isEmpty() || !lives(rel).getFirst().isLive()
-                ? null
-                : lives(rel).getFirst();
+        List<Life> lives = lives(rel);
+        return !lives.isEmpty() && lives.get(0) instanceof Life first && first.isLive() ? first : null;
     }
 
     /** A claim that only says what this key's placeholder names, or null. */

@@ -9,18 +9,37 @@ import java.util.function.Function;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A peer's rows as a pure function of its items: keys that stand for the same are one row. It is made anew for each moment. */
 public final class Tables {
-    private static final Comparator<Image> BY_BIRTH = Comparator.comparing((Image row) -> row.life().birth)
-            .thenComparingInt(row -> row.parts().getFirst().key().hashCode());
+    private static final Comparator<Image> BY_BIRTH = (one, other) -> {
+        Image.Piece first = one.parts().get(0);
+        Image.Piece second = other.parts().get(0);
+        int order = first.life().birth.compareTo(second.life().birth);
+        return order != 0
+                ? order
+                : Integer.compare(first.key().hashCode(), second.key().hashCode());
+    };
+
+    private record Search(Access access, List<Value> values) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Search that && access == that.access && Values.areEqual(values, that.values);
+        }
+
+        @Override
+        public int hashCode() {
+            return access.rel().index + values.hashCode();
+        }
+    }
 
     public final Binding binding;
     final Plan plan;
     final World world;
 
-    private final Map<List<Object>, List<Image>> found = new HashMap<>();
+    private final Map<Search, List<Image>> found = new HashMap<>();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
@@ -76,7 +95,9 @@ public final class Tables {
         List<List<Value>> spellings = spellings(rel, rel.key, key);
         if (spellings.size() == 1) {
             Life only = (isReadersOwn ? world.sibling(rel, key) : world.state(rel, key)).live(rel);
-            if (only == null || !only.isMoved()) {
+            if (only != null && Merge.isFinal(rel, key, only)) {
+                return only.alone;
+            } else if (only == null || !only.isMoved()) {
                 return only == null ? null : resolved(Merge.of(rel, key, only));
             }
         }
@@ -151,8 +172,8 @@ public final class Tables {
 
     Image resolved(Image row) {
         for (int c = 0; c < row.values().length; c++) {
-            if (row.cells().get(c).size() > 1
-                    && Unknown.canBeBound(row.winner(c).value())) {
+            List<Cell> cells = row.cells().get(c);
+            if (cells.size() > 1 && Unknown.canBeBound(cells.get(0).value())) {
                 row = withRealValueFirst(row, c);
             }
         }
@@ -205,11 +226,14 @@ public final class Tables {
 
     /** At least the live rows with these values, in a fixed order. */
     public List<Image> find(Access access, List<Value> values) {
-        List<Object> question = List.of(access, values);
+        Search question = new Search(access, values);
         List<Image> rows = found.get(question);
         if (rows == null) {
             boolean isParent = access.isKey() && values.size() == 1 && access.rel().mayBeUnknown[access.columns()[0]];
-            rows = isParent ? world.about(values.getFirst(), () -> search(access, values)) : search(access, values);
+            if (isParent) {
+                world.beginQuestion(values.getFirst());
+            }
+            rows = isParent ? world.endQuestion(search(access, values)) : search(access, values);
             found.put(question, rows);
         }
         return rows;

@@ -134,7 +134,10 @@ final class Terms {
             names.add(new Given(
                     owner.peer, owner.id, List.of(id), subject, 0, 0, Claim.patch(Tau.NONE, Claim.NAME, cells)));
             // Where a code may be NULL, an earlier release gave each child a name of its own for the parent.
-            if (Unknown.CODE.is(id) && oldName(slot, rule.atoms()) instanceof Value old && Unknown.SHARED.is(old)) {
+            if (Unknown.CODE.is(id)
+                    && match.rows()[0].life().birth.isOld()
+                    && oldName(slot, rule.atoms()) instanceof Value old
+                    && Unknown.SHARED.is(old)) {
                 names.add(new Given(
                         owner.peer, owner.id, List.of(old), subject, 0, 0, Claim.patch(Tau.NONE, Claim.NAME, cells)));
             }

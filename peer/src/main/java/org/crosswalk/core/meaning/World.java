@@ -1,7 +1,6 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
-import java.util.function.Supplier;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -23,8 +22,10 @@ public interface World {
     /** The reader has met a table of an edition that this peer lacks, and is to be stepped again when that comes. */
     default void noteGuess() {}
 
-    /** Answers a question that all rows with this value ask alike. */
-    default <T> T about(Value value, Supplier<T> question) {
-        return question.get();
+    /** What is read from here to {@link #endQuestion}, all rows with this value ask alike. Questions nest. */
+    default void beginQuestion(Value value) {}
+
+    default <T> T endQuestion(T answer) {
+        return answer;
     }
 }

@@ -13,7 +13,8 @@ public final class Atoms {
 
     /** Null for a column that the atom leaves out. */
     public static @Nullable Expression term(Atom atom, int column) {
-        for (Term term : atom.terms()) {
+        for (int i = 0, count = atom.terms().size(); i < count; i++) {
+            Term term = atom.terms().get(i);
             if (term.column() == column) {
                 return term.value();
             }

@@ -17,10 +17,15 @@ final class Homes {
     /** For each table those whose rows it has plain copies of. */
     private final BitSet[] originals;
 
+    private final BitSet ofLaptops = new BitSet();
+
     Homes(Numbers numbers, Unknowns unknowns, List<Target> targets) {
         this.numbers = numbers;
         this.unknowns = unknowns;
         int tables = numbers.tableCount();
+        IntStream.range(0, tables)
+                .filter(table -> numbers.isLaptop(numbers.peerOfTable(table).name()))
+                .forEach(ofLaptops::set);
         remembered = Closures.byAnchors(tables, targets);
         BitSet[] copies = Closures.byAnchors(
                 tables,
@@ -64,11 +69,11 @@ final class Homes {
     boolean leads(int from, int to) {
         if (to >= remembered.length) {
             return to != Places.NO_TABLE;
-        } else if (!remembered[from].get(to)) {
-            return false;
+        } else if (!remembered[from].get(to) || !ofLaptops.get(to)) {
+            return remembered[from].get(to);
         }
         String holder = numbers.peerOfTable(from).name();
         String home = numbers.peerOfTable(to).name();
-        return !numbers.isLaptop(home) || home.equals(holder) || numbers.isLaptopOf(home, holder);
+        return home.equals(holder) || numbers.isLaptopOf(home, holder);
     }
 }

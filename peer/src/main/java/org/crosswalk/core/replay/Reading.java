@@ -6,7 +6,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -32,6 +31,7 @@ final class Reading {
     private Tau now = Tau.NONE;
     private Tau nextNews = Tau.NEVER;
     private long question;
+    private int openQuestions;
 
     Reading(Rows rows, Row speaker, Side side) {
         this.rows = rows;
@@ -151,16 +151,19 @@ final class Reading {
         }
 
         @Override
-        public <T> T about(Value value, Supplier<T> asked) {
-            if (question != 0 || side == Side.LOCAL) {
-                return asked.get();
+        public void beginQuestion(Value value) {
+            if (openQuestions++ == 0 && side == Side.REMOTE) {
+                long slot =
+                        (value instanceof Value.Placeholder name ? name.high() : value.hashCode() * 0x9E3779B97F4A7C15L)
+                                | 1;
+                note(slot);
+                question = slot;
             }
-            long slot = (value instanceof Value.Placeholder name ? name.high() : value.hashCode() * 0x9E3779B97F4A7C15L)
-                    | 1;
-            note(slot);
-            question = slot;
-            T answer = asked.get();
-            question = 0;
+        }
+
+        @Override
+        public <T> T endQuestion(T answer) {
+            question = --openQuestions == 0 ? 0 : question;
             return answer;
         }
     }

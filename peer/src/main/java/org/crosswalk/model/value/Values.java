@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The order of values, and their spellings. */
 public final class Values {
@@ -21,6 +22,22 @@ public final class Values {
     }
 
     private Values() {}
+
+    /** As {@link List#equals}, without its iterators. */
+    @SuppressWarnings("ReferenceEquality")
+    public static boolean areEqual(List<Value> some, List<Value> others) {
+        if (some == others) {
+            return true;
+        }
+        int left = some.size();
+        if (left != others.size()) {
+            return false;
+        }
+        while (left > 0 && some.get(left - 1).equals(others.get(left - 1))) {
+            left--;
+        }
+        return left == 0;
+    }
 
     /**
      * Orders all values: NULL, numbers, texts, booleans, times, placeholders. NumberArithmetic of different kinds go by their

@@ -27,6 +27,8 @@ public final class OldNames {
     private final Supplier<Echoes> echoes;
     private final IdentityHashMap<Mapping, Inventions> inventions = new IdentityHashMap<>();
     private final Map<String, List<Long>> roles = new HashMap<>();
+    /** By table, and by peer and columns. A role is the hash of a long text, and each row needs one. */
+    private final IdentityHashMap<Table, Map<List<Object>, Long>> rolesOfCodes = new IdentityHashMap<>();
 
     /** @param network the last definition that such a release ran, so that no later edition renames anything */
     public OldNames(Network network, byte[] networkKey) {
@@ -37,8 +39,12 @@ public final class OldNames {
 
     /** The id of the row that has these UNIQUE values. */
     public Value.Placeholder ofCode(String peer, Table table, List<Integer> columns, List<Value> values) {
-        return hasher.name(
-                Hasher.Sort.NAMED, new PeerTable(peer, table).role(table.key().getFirst(), columns), values);
+        long role = rolesOfCodes
+                .computeIfAbsent(table, _ -> new HashMap<>(2))
+                .computeIfAbsent(
+                        List.of(peer, columns),
+                        _ -> new PeerTable(peer, table).role(table.key().getFirst(), columns));
+        return hasher.name(Hasher.Sort.NAMED, role, values);
     }
 
     /** A row may have been named by any of its UNIQUE rules, and by any table that shares its ids. */
