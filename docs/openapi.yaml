@@ -566,7 +566,7 @@ components:
       required: [transaction, reason, message, lifts_when, table, key]
       properties:
         transaction: {type: string}
-        reason: {enum: [foreign_key, unique, not_null, check, type, row_held, waiting_for_peer]}
+        reason: {enum: [foreign_key, unique, not_null, check, type, row_held, waiting_for_peer, forbidden]}
         message: {type: string}
         lifts_when: {type: string}
         table: {type: string}

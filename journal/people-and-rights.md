@@ -59,5 +59,4 @@ A laptop that was limited to a course got every student. Now each way up from a 
 - A table such as `fee` refers to students, and is no child of the course. Sent whole, it would be held. Sent with its students, it would need a mapping for each combination of ways, and give a teacher what she did not ask for. So it is left out.
 - `"fee: FALSE"` is the documented way to leave a table out. Taken as a selection, it would leave the laptop with no students, so it does not count as one.
 
-`laptop --may` is not built. Writing the rights into the laptop's mappings is easy, but a mapping runs at its source, and the campus checks only the tables and columns of what arrives (`HeadChecks`).
-The laptop's holder could drop `where course = 'L101'`, or insert where she may only update. The campus has to test the row before and after, with a result that does not depend on the order of arrival, which is a change to the meaning.
+What a laptop may change is in [rights-of-laptops.md](rights-of-laptops.md).

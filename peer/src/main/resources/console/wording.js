@@ -54,6 +54,7 @@ const REASONS = {
   check: 'breaks a rule',
   type: 'value does not fit',
   row_held: 'behind another hold',
+  forbidden: 'beyond the laptop’s rights',
   waiting_for_peer: 'waiting for a peer',
 };
 

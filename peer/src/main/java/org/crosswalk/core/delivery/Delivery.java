@@ -38,6 +38,7 @@ public final class Delivery {
     public final Horizon horizon;
     public final Rewrites rewrites;
     public final Withdrawals withdrawals;
+    public final Refusals refusals;
 
     private final Plan plan;
     private final Batch batch;
@@ -70,6 +71,7 @@ public final class Delivery {
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
         withdrawals = new Withdrawals(batch, links, outboxes.trees, rewrites);
+        refusals = new Refusals(plan, batch, links);
         greetings = new Greetings(plan, batch, meta, pages, deposits, outboxes, taker);
         reader = new FrameReader(this, greetings, plan, meta);
         writer = new FrameWriter(this, meta, limits, strain);

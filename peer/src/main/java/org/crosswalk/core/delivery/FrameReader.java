@@ -38,6 +38,7 @@ final class FrameReader {
             return () -> {
                 activity++;
                 greetings.take(link, hello, delivery.nowMs());
+                delivery.refusals.greeted(link);
             };
         }
         FrameChecks.require(kind == Header.KIND, "an unknown kind of frame");
@@ -114,6 +115,7 @@ final class FrameReader {
                 Tau firstHidden = in.tau();
                 yield () -> delivery.rewrites.drop(link, taken, firstHidden);
             }
+            case REFUSED -> delivery.refusals.decode(in.bytes());
             case DEPOSITS -> {
                 BooleanSupplier mustSync = delivery.deposits.decode(link, in);
                 yield () -> {

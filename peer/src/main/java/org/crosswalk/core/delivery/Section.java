@@ -14,7 +14,9 @@ enum Section {
     DEPOSITS,
     FLOOR,
     WORD,
-    HIDES;
+    HIDES,
+    /** All the transactions of a laptop that its campus has refused. */
+    REFUSED;
 
     private static final Section[] ALL = values();
 

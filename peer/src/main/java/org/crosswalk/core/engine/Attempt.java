@@ -10,6 +10,8 @@ import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.admission.waiting.Gate;
 import org.crosswalk.core.edit.Editor;
+import org.crosswalk.core.laptops.LaptopRights;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an own transaction up to where only its constraints could still refuse it, on the peer's rows or on a branch of them. */
 final class Attempt {
+    private final Plan plan;
     private final Tau stamp;
     private final Replay replay;
     private final Editor editor;
@@ -36,6 +39,7 @@ final class Attempt {
     private boolean hasApplied;
 
     Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
+        plan = core.plan;
         this.stamp = stamp;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
@@ -60,6 +64,9 @@ final class Attempt {
             return refusal.outcome;
         } catch (ForbiddenException e) {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
+        }
+        if (LaptopRights.check(plan, replay.rows, stamp, changes) instanceof Outcome.Refused refusal) {
+            return refusal;
         }
         hasApplied = true;
         result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));

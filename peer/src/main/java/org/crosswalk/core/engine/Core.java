@@ -12,6 +12,7 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.edit.Editor;
+import org.crosswalk.core.laptops.LimitedLaptops;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.lineage.StampClock;
@@ -50,6 +51,7 @@ final class Core {
     final Steps steps;
     final Holds holds;
     final Delivery delivery;
+    final LimitedLaptops laptops;
     final Gate gate;
     final Budget budget;
     final Jobs jobs;
@@ -82,6 +84,7 @@ final class Core {
         steps = new Steps(plan, batch, meta);
         holds = new Holds(plan, meta, rows, visibility, steps, limits);
         delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), inbound);
+        replay.screen = laptops = new LimitedLaptops(plan, rows, delivery);
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);
         jobs = new Jobs(this);
@@ -132,6 +135,7 @@ final class Core {
         if (meta.isRecovering) {
             return;
         }
+        laptops.list();
         List<PendingWrite> writes = recovery.firstRead().decide();
         if (!writes.isEmpty()) {
             holds.show(writes);

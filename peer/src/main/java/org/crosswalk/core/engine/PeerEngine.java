@@ -351,7 +351,7 @@ public final class PeerEngine implements Engine {
                 core.delivery.ahead(),
                 core.isFollowingEdition,
                 isOffline,
-                core.holds.count() + core.gate.count(),
+                core.holds.count() + core.gate.count() + core.delivery.refusals.count(),
                 core.meta.placeholders,
                 explainer().collisions(core.recovery.repeatedRequests()),
                 explainer().orphans(),
@@ -374,6 +374,7 @@ public final class PeerEngine implements Engine {
         Tau after = afterCursor == null ? Tau.NONE : Tau.parse(afterCursor);
         core.holds.list(after, limit, holds);
         core.gate.list(after, limit, holds);
+        core.delivery.refusals.list(after, limit, holds);
         return holds.values().stream().limit(limit).toList();
     }
 

@@ -45,6 +45,7 @@ final class Sweep {
         List<Change> changes = new ArrayList<>();
         List<Row> page = rows.page(plan.rels.get(table), lastDone, limit);
         page.forEach(row -> replay.retract(row, feed -> feed == link.eventFeed(), changes));
+        page.forEach(row -> replay.screen.retractRefused(row, link.eventFeed(), changes));
         lastDone = page.isEmpty() ? null : page.getLast().id;
         table += lastDone == null ? 1 : 0;
         return changes;

@@ -95,7 +95,11 @@ final class Uptake {
                 .filter(link -> link.isClosed && before.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
                 .toList();
         List<Change> withoutAWay = KeptCorrections.withoutAWay(core);
-        if (!concern.speakers().isEmpty() || !retired.isEmpty() || core.replay.hasGuessed() || !withoutAWay.isEmpty()) {
+        if (!concern.speakers().isEmpty()
+                || !retired.isEmpty()
+                || core.replay.hasGuessed()
+                || !withoutAWay.isEmpty()
+                || core.laptops.hasWork()) {
             launch(retired, withoutAWay);
         }
     }

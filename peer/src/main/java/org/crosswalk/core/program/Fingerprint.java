@@ -3,11 +3,13 @@ package org.crosswalk.core.program;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.network.Trust;
 import org.crosswalk.model.value.Call;
@@ -34,6 +36,14 @@ final class Fingerprint {
         addTrust("", peer.trust().general());
         new TreeMap<>(peer.trust().tables()).forEach(this::addTrust);
         addNames(peer.trust().strictOrder());
+        if (peer.trust().may() instanceof Map<String, List<Right>> may) {
+            new TreeMap<>(may).forEach((table, rights) -> out.text(table).list(rights, this::addRight));
+        }
+    }
+
+    private void addRight(Right right) {
+        out.flag(right.writes()).list(new TreeSet<>(right.columns()), this::addColumn);
+        addTerm(right.condition());
     }
 
     void add(Mapping mapping) {

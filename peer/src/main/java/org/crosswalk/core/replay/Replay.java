@@ -30,7 +30,18 @@ public final class Replay {
         void restsOn(Collection<Tau> transactions);
     }
 
+    /** Decides which changes reach the rows. It may let one through later, or take one back, when the past changes. */
+    public interface Screen {
+        List<Change> pass(List<Change> arrived);
+
+        default void applied(List<Change> changes) {}
+
+        /** Adds the changes that take back what came by a feed, and was not let through. */
+        default void retractRefused(Row row, int feed, List<Change> changes) {}
+    }
+
     public final Rows rows;
+    public Screen screen = arrived -> arrived;
     /** Counts this peer's applications. */
     public long serial;
 
@@ -105,7 +116,7 @@ public final class Replay {
         touched.clear();
         Firing remote = new Firing(this, Side.REMOTE);
         TreeMap<Tau, List<Change>> waiting = new TreeMap<>();
-        for (List<Change> changes = arrived; !changes.isEmpty(); ) {
+        for (List<Change> changes = screen.pass(arrived); !changes.isEmpty(); changes = screen.pass(changes)) {
             Filing filing = filings.get();
             Map<Row, Integer> round = new LinkedHashMap<>();
             for (Change change : changes) {
@@ -117,6 +128,7 @@ public final class Replay {
             }
             Firing local = new Firing(this, Side.LOCAL);
             round.forEach((row, edit) -> wake(row, edit, local, remote));
+            screen.applied(changes);
             Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
             changes = said.changes().getOrDefault(plan.self, List.of());
             changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;

@@ -25,6 +25,7 @@ public enum Space {
     ALIAS('='),
     OLD_EVENT('~'),
     LATE_START('+'),
+    LIMITED('!'),
     ROW('r'),
     ARCHIVE('z'),
     INDEX('i'),

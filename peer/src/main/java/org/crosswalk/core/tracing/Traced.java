@@ -43,6 +43,9 @@ public record Traced(
         SortedMap<Tau, Hold> first = new TreeMap<>();
         holds.list(txn.previous(), 1, first);
         gate.list(txn.previous(), 1, first);
+        if (txn.origin() != plan.self) {
+            delivery.refusals.list(txn.previous(), 1, first);
+        }
         return first.get(txn);
     }
 

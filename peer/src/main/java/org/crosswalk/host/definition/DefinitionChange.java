@@ -91,6 +91,14 @@ public record DefinitionChange(Network before, Network after) {
                 .toList();
     }
 
+    public void requireSafeRights() {
+        for (String peer : staying()) {
+            if (LaptopLimits.danger(before.peer(peer), after.peer(peer)).orElse(null) instanceof String danger) {
+                throw new IllegalArgumentException("nothing was changed, because " + danger);
+            }
+        }
+    }
+
     private static Optional<String> danger(Table old, Peer peer, FirstDefaults defaults) {
         Table table = peer.tables().get(old.name());
         if (table == null) {

@@ -1,5 +1,6 @@
 package org.crosswalk.host.definition;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -18,7 +21,7 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 
 /**
- * Writes the mappings of a {@link Laptop}. A row goes only with its filtered parents, since it would be held without them. It takes along the
+ * Writes the mappings and rights of a {@link Laptop}. A row goes only with its filtered parents, since it would be held without them. It takes along the
  * other parents that it refers to, and no more of their tables.
  */
 final class LaptopMappings {
@@ -26,15 +29,97 @@ final class LaptopMappings {
     private final String laptop;
     private final Map<String, String> filters = new HashMap<>();
 
+    private final List<Grant> grants;
+    /** No filter was given, so the rights say which tables, columns and rows go. */
+    private final boolean goesByRights;
+
     private final Map<Table, Integer> waysUp = new HashMap<>();
 
     /** The variables of the mapping that is being written. */
     private final Set<String> variables = new HashSet<>();
 
-    LaptopMappings(Peer campus, String laptop, Map<String, String> filters) {
+    LaptopMappings(Peer campus, String laptop, Map<String, String> filters, List<Grant> grants) {
         this.campus = campus;
         this.laptop = laptop;
         filters.forEach((table, condition) -> this.filters.put(table(table).name(), condition));
+        this.grants = grants;
+        goesByRights = filters.isEmpty() && !grants.isEmpty();
+        for (Table table : goesByRights ? campus.tables().values() : List.<Table>of()) {
+            if (!grants(table).isEmpty() && grants(table).stream().allMatch(grant -> grant.condition() != null)) {
+                this.filters.put(
+                        table.name(),
+                        grants(table).stream().map(Grant::condition).distinct().collect(Collectors.joining(" OR ")));
+            }
+        }
+    }
+
+    private List<Grant> grants(Table table) {
+        return grants.stream().filter(grant -> grant.table().equals(table)).toList();
+    }
+
+    /** Those that were given, within the filters. Or else to all that it gets, but not to add or delete a parent that is only taken along. */
+    List<String> rights() {
+        Set<Table> takenAlong = takenAlong();
+        List<String> rights = new ArrayList<>();
+        for (Table table : campus.tables().values()) {
+            List<Grant> own = grants(table);
+            if (grants.isEmpty()
+                    && (takenAlong.contains(table) || goes(table, takenAlong))
+                    && isFiltered(table) == isSelected(table)) {
+                List<Integer> columns = allColumns(table).stream()
+                        .filter(c -> !takenAlong.contains(table) || !table.key().contains(c))
+                        .toList();
+                own = columns.isEmpty() ? own : List.of(Grant.of(table, true, columns));
+            } else if (own.isEmpty() && isFiltered(table) && isAboveAGrant(table)) {
+                own = List.of(Grant.of(table, false, table.key()));
+            }
+            own.forEach(grant -> rights.add(grant.text(goesByRights ? null : filters.get(table.name()))));
+        }
+        return rights;
+    }
+
+    private boolean isAboveAGrant(Table table) {
+        return grants.stream().anyMatch(grant -> ancestors(grant.table()).contains(table));
+    }
+
+    /** Whether it has a mapping of its own. */
+    private boolean goes(Table table, Set<Table> takenAlong) {
+        return isSelected(table)
+                || (!takenAlong.contains(table)
+                        && (goesByRights ? isAboveAGrant(table) : Collections.disjoint(ancestors(table), takenAlong)));
+    }
+
+    private static Set<Integer> allColumns(Table table) {
+        return ContiguousSet.closedOpen(0, table.columns().size());
+    }
+
+    /** Whatever the rights say, a row needs its key, and the columns by which it and others refer to each other. */
+    private Set<Integer> leastColumns(Table table) {
+        Set<Integer> columns = new TreeSet<>(goesByRights ? table.key() : allColumns(table));
+        table.foreignKeys().forEach(key -> columns.addAll(key.columns()));
+        campus.tables().values().stream()
+                .flatMap(child -> child.foreignKeys().stream())
+                .filter(key -> key.parent().equals(table.name()))
+                .forEach(key -> columns.addAll(key.parentColumns()));
+        return columns;
+    }
+
+    /** Each right has a mapping, since it may give other columns of other rows. */
+    private String gets(Table table, List<String> row, List<String> body) {
+        String name = laptop + "_gets_" + table.name();
+        List<Grant> own = goesByRights ? grants(table) : List.of();
+        StringBuilder text = new StringBuilder();
+        for (int i = 0; i < own.size(); i++) {
+            Set<Integer> columns = leastColumns(table);
+            columns.addAll(own.get(i).right().columns());
+            columns.addAll(own.get(i).right().condition().slots());
+            List<String> narrowed = new ArrayList<>(body);
+            if (own.size() > 1 && own.get(i).condition() instanceof String condition) {
+                narrowed.add("(" + inVariables(condition, table, row) + ")");
+            }
+            text.append(mapping(i == 0 ? name : name + "_" + (i + 1), narrowed, atom(laptop, table, row, columns)));
+        }
+        return own.isEmpty() ? mapping(name, body, atom(laptop, table, row, leastColumns(table))) : text.toString();
     }
 
     String text() {
@@ -47,9 +132,8 @@ final class LaptopMappings {
             String there = atom(laptop, table, row);
             List<String> body = new ArrayList<>(List.of(here));
             select(table, row, List.of(table.name()), body);
-            if (isSelected(table)
-                    || (!takenAlong.contains(table) && Collections.disjoint(ancestors(table), takenAlong))) {
-                text.append(mapping(laptop + "_gets_" + table.name(), body, there));
+            if (goes(table, takenAlong)) {
+                text.append(gets(table, row, body));
             }
             if (isSelected(table)) {
                 addParents(table, row, body, takenAlong, text);
@@ -63,7 +147,7 @@ final class LaptopMappings {
     private Set<Table> takenAlong() {
         Set<Table> parents = new HashSet<>();
         campus.tables().values().stream().filter(this::isSelected).forEach(table -> parents.addAll(ancestors(table)));
-        parents.removeIf(this::isFiltered);
+        parents.removeIf(parent -> isFiltered(parent) || isSelected(parent));
         for (Table parent : List.copyOf(parents)) {
             if (ancestors(parent).contains(parent)) {
                 parents.removeAll(ancestors(parent));
@@ -82,7 +166,7 @@ final class LaptopMappings {
                 List<String> joined = new ArrayList<>(body);
                 joined.addFirst(atom(campus.name(), parent, parentRow));
                 String name = laptop + "_needs_" + parent.name() + "_" + waysUp.merge(parent, 1, Integer::sum);
-                text.append(mapping(name, joined, atom(laptop, parent, parentRow)));
+                text.append(mapping(name, joined, atom(laptop, parent, parentRow, leastColumns(parent))));
                 addParents(parent, parentRow, joined, takenAlong, text);
             }
         }
@@ -126,8 +210,10 @@ final class LaptopMappings {
 
     /** A filter that only leaves a table out says nothing of what the laptop is for. */
     private boolean isSelected(Table table) {
-        return isFiltered(table)
-                && filtersOver(table).noneMatch(filter -> filter.strip().equalsIgnoreCase("FALSE"));
+        return goesByRights
+                ? !grants(table).isEmpty()
+                : isFiltered(table)
+                        && filtersOver(table).noneMatch(filter -> filter.strip().equalsIgnoreCase("FALSE"));
     }
 
     private Stream<String> filtersOver(Table table) {
@@ -190,8 +276,12 @@ final class LaptopMappings {
     }
 
     private static String atom(String peer, Table table, List<String> row) {
+        return atom(peer, table, row, allColumns(table));
+    }
+
+    private static String atom(String peer, Table table, List<String> row, Set<Integer> columns) {
         List<String> terms = new ArrayList<>();
-        for (int i = 0; i < row.size(); i++) {
+        for (int i : columns) {
             terms.add(quoted(table.columns().get(i).name()) + ": " + row.get(i));
         }
         return peer + "." + quoted(table.name()) + "(" + String.join(", ", terms) + ")";

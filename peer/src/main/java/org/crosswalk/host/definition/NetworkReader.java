@@ -110,8 +110,12 @@ public final class NetworkReader {
         });
         List<Mapping> mappings = mappings(schemas);
         problems.throwIfAny();
+        Network network = new Network(Collections.unmodifiableSortedMap(peers), mappings);
+        peers.forEach((name, peer) ->
+                problems.in("peers/" + name + "/peer.toml").attempt(() -> LaptopLimits.check(peer, network)));
+        problems.throwIfAny();
         problems.omissions().forEach(omitted);
-        return new Network(Collections.unmodifiableSortedMap(peers), mappings);
+        return network;
     }
 
     private Set<String> peerNames() {

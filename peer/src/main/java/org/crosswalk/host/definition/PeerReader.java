@@ -2,14 +2,18 @@ package org.crosswalk.host.definition;
 
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Trust;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -36,7 +40,7 @@ final class PeerReader {
             problems.add(new Mistake(error.position().line(), "syntax error: " + error.getMessage()));
         }
         TomlSection file = new TomlSection(toml, "", problems);
-        file.allowOnly("api", "link", "trust");
+        file.allowOnly("api", "link", "may", "trust");
         if (!toml.hasErrors() && !file.keys().contains("api")) {
             problems.add(new Mistake(1, "the key api is missing; it must be " + EXAMPLE));
         }
@@ -47,8 +51,28 @@ final class PeerReader {
         Trust trust = file.section("trust")
                 .map(new TrustReader(name, schema, peers)::read)
                 .orElse(TrustReader.NEUTRAL);
+        Map<String, List<Right>> may = file.keys().contains("may") ? rights(name, schema, file) : null;
         return Optional.ofNullable(addresses.get("api"))
-                .map(api -> new Peer(name, api, addresses.get("link"), schema.tables(), trust));
+                .map(api -> new Peer(
+                        name,
+                        api,
+                        addresses.get("link"),
+                        schema.tables(),
+                        new Trust(trust.general(), trust.tables(), trust.strictOrder(), may)));
+    }
+
+    private static Map<String, List<Right>> rights(String name, Schema schema, TomlSection file) {
+        Map<String, List<Right>> may = new TreeMap<>();
+        file.withEach("may", "a list of rights, such as [\"write exam(grade)\"]", text -> {
+            try {
+                RightsReader.grants(text, name, schema.tables())
+                        .forEach(grant -> may.computeIfAbsent(grant.table().name(), _ -> new ArrayList<>())
+                                .add(grant.right()));
+            } catch (Mistake mistake) {
+                throw new Mistake(file.line("may"), RightsReader.describe(text, mistake));
+            }
+        });
+        return may;
     }
 
     private Peer.Address address(String text, String key, TomlSection file) {

@@ -4,18 +4,20 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 import org.crosswalk.host.definition.syntax.DefinitionParser;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
-import org.crosswalk.model.rights.Right;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Expression;
@@ -30,9 +32,10 @@ public final class RightsReader {
         ListMultimap<String, Right> byTable = ArrayListMultimap.create();
         for (String text : texts) {
             try {
-                rights(parse(text), peer).forEach(byTable::put);
+                grants(text, peer.name(), peer.tables())
+                        .forEach(grant -> byTable.put(grant.table().name(), grant.right()));
             } catch (Mistake mistake) {
-                problems.accept("\"" + text + "\": " + mistake.getMessage());
+                problems.accept(describe(text, mistake));
             }
         }
         return new Rights(
@@ -52,21 +55,26 @@ public final class RightsReader {
         return new StatementParser(false).parse(tokens, DefinitionParser::right);
     }
 
+    static String describe(String text, Mistake mistake) {
+        return "\"" + text + "\": " + mistake.getMessage();
+    }
+
     /** A star stands for each table that the rest of the right fits. */
-    private static Map<String, Right> rights(DefinitionParser.RightContext tree, Peer peer) {
-        if (tree.table != null) {
-            String name = Lexemes.name(tree.table);
-            Table table = peer.tables().get(name);
-            if (table == null) {
-                throw new Mistake(1, peer.name() + " has no table " + name);
-            }
-            return Map.of(name, right(tree, table));
-        }
-        Map<String, Right> fitting = new HashMap<>();
-        Mistake last = new Mistake(1, peer.name() + " has no tables");
-        for (Table table : peer.tables().values()) {
+    static List<Grant> grants(String text, String peer, Map<String, Table> tables) {
+        DefinitionParser.RightContext tree = parse(text);
+        DefinitionParser.ExpressionContext where = tree.expression();
+        String condition = where == null
+                ? null
+                : CharStreams.fromString(text)
+                        .getText(Interval.of(where.start.getStartIndex(), where.stop.getStopIndex()));
+        String name = tree.table == null ? null : Lexemes.name(tree.table);
+        List<Grant> fitting = new ArrayList<>();
+        Mistake last = new Mistake(1, peer + (name == null ? " has no tables" : " has no table " + name));
+        for (Table table : tables.values()) {
             try {
-                fitting.put(table.name(), right(tree, table));
+                if (name == null || name.equals(table.name())) {
+                    fitting.add(new Grant(table, right(tree, table), condition));
+                }
             } catch (Mistake mistake) {
                 last = mistake;
             }

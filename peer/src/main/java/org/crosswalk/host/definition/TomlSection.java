@@ -51,7 +51,10 @@ record TomlSection(TomlTable table, String title, Problems problems) {
     }
 
     void withEachName(String key, Consumer<String> reader) {
-        String wanted = "a list of names, such as [\"north\"]";
+        withEach(key, "a list of names, such as [\"north\"]", reader);
+    }
+
+    void withEach(String key, String wanted, Consumer<String> reader) {
         with(key, TomlArray.class, wanted, list -> {
             for (Object item : list.toList()) {
                 if (!(item instanceof String name)) {

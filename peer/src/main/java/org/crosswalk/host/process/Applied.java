@@ -258,6 +258,7 @@ public record Applied(Path folder) {
 
     /** The refusals of {@code apply}, for the change from what is in force. */
     public void requireSafe(DefinitionChange change) throws IOException {
+        change.requireSafeRights();
         List<String> dangers = past().dangers(change);
         if (!dangers.isEmpty()) {
             throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "

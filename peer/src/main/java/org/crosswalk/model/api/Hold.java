@@ -16,6 +16,7 @@ public record Hold(String transaction, String reason, String message, Table tabl
             case "not_null" -> origin + " enters the missing value or deletes the row, or the column allows NULL here";
             case "check" -> origin + " corrects the value or deletes the row, or the CHECK is changed here";
             case "type" -> origin + " corrects the value or deletes the row, or the column or the mapping is changed";
+            case "forbidden" -> origin + " undoes it, or is given the right";
             case "row_held" -> "the earlier transaction that it waits for is shown";
             default -> "the peer that it waits for is connected again, or is retired";
         };

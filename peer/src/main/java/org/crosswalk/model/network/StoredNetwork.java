@@ -38,7 +38,14 @@ final class StoredNetwork {
     private static Peer peer(Peer peer) {
         SequencedMap<String, Table> tables = new LinkedHashMap<>();
         Map<String, Trust.Rules> rules = new HashMap<>();
+        Map<String, List<Right>> may = peer.trust().may();
+        Map<String, List<Right>> rights = new HashMap<>();
         for (Table table : peer.tables().values()) {
+            if (may != null && may.get(table.name()) instanceof List<Right> named) {
+                rights.put(
+                        table.stored().name(),
+                        named.stream().map(right -> right.stored(table)).toList());
+            }
             tables.put(table.stored().name(), table.stored());
             if (peer.trust().tables().get(table.name()) instanceof Trust.Rules own) {
                 rules.put(table.stored().name(), own);
@@ -49,7 +56,7 @@ final class StoredNetwork {
                 peer.api(),
                 peer.link(),
                 tables,
-                new Trust(peer.trust().general(), rules, peer.trust().strictOrder()));
+                new Trust(peer.trust().general(), rules, peer.trust().strictOrder(), may == null ? null : rights));
     }
 
     private static Mapping mapping(Mapping of) {

@@ -1,10 +1,24 @@
 package org.crosswalk.model.network;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Whom a peer believes. A table's own rank for an origin replaces the general one; its lists add to the general ones. */
-public record Trust(Rules general, Map<String, Rules> tables, Set<String> strictOrder) {
+/**
+ * Whom a peer believes. A table's own rank for an origin replaces the general one; its lists add to the general ones.
+ *
+ * @param may by table, what a limited laptop is itself trusted to change; null for any other peer
+ */
+public record Trust(
+        Rules general,
+        Map<String, Rules> tables,
+        Set<String> strictOrder,
+        @Nullable Map<String, List<Right>> may) {
+    public Trust(Rules general, Map<String, Rules> tables, Set<String> strictOrder) {
+        this(general, tables, strictOrder, null);
+    }
+
     public record Rules(Map<String, Integer> rank, Set<String> distrust, Set<String> acceptDeletes) {
         public static final Rules NONE = new Rules(Map.of(), Set.of(), Set.of());
     }

@@ -1,16 +1,16 @@
 package org.crosswalk.model.rights;
 
-import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** All that one person may do with one table. Any right lets her read the key of the rows that meet it. */
+/** All that one person or laptop may do with one table. Any right lets her read the key of the rows that meet it. */
 public final class TableRights {
     private final Table table;
     private final List<Right> rights;
@@ -117,6 +117,12 @@ public final class TableRights {
         return !met.isEmpty() && columns.allMatch(column -> met.stream().anyMatch(right -> isWriting(right, column)));
     }
 
+    public boolean writesEverywhere(Collection<Integer> columns) {
+        return columns.stream()
+                .allMatch(column ->
+                        rights.stream().anyMatch(right -> right.isUnconditional() && isWriting(right, column)));
+    }
+
     public boolean writesAny() {
         return rights.stream().anyMatch(Right::writes);
     }
@@ -124,14 +130,7 @@ public final class TableRights {
     TableRights stored() {
         return new TableRights(
                 table.stored(),
-                rights.stream()
-                        .map(right -> new Right(
-                                right.writes(),
-                                right.columns().stream()
-                                        .map(table::storedPosition)
-                                        .collect(toUnmodifiableSet()),
-                                right.condition().moved(table::storedPosition)))
-                        .toList());
+                rights.stream().map(right -> right.stored(table)).toList());
     }
 
     private static boolean isWriting(Right right, int column) {

@@ -49,8 +49,16 @@ final class LaptopCommand implements Callable<Integer> {
             names = "--where",
             paramLabel = "TABLE:CONDITION",
             description =
-                    "Send it only the rows that meet the condition, their children, and the parents that those refer to.")
+                    "Send it only the rows that meet the condition, their children, and the parents that those refer to. It can change only those.")
     private List<String> where = List.of();
+
+    @Option(
+            names = "--may",
+            arity = "1..*",
+            paramLabel = "RIGHT",
+            description =
+                    "Such as \"write exam(grade) where course = 'L101'\". Without --where, it gets only what its rights name.")
+    private List<String> may = List.of();
 
     @Option(names = "--may-delete", description = "Let it delete rows that were entered at the campus.")
     private boolean mayDelete;
@@ -83,8 +91,13 @@ final class LaptopCommand implements Callable<Integer> {
     /** Returns whether a definition was in force before. */
     private boolean add(Applied applied, PrintWriter out) throws IOException {
         Path folder = network.folder;
-        Laptop laptop =
-                new Laptop(name, network.peer(campus), api == null ? unusedAddress() : api, filters(), mayDelete);
+        Laptop laptop = new Laptop(
+                name,
+                network.peer(campus),
+                api == null ? unusedAddress() : api,
+                filters(),
+                mayDelete,
+                where.isEmpty() && may.isEmpty() ? null : may);
         Sources before = Sources.of(folder);
         if (applied.digest().isEmpty() && applied.hasAnyRun(network.read())) {
             applied.update(before);

@@ -6,6 +6,7 @@ import static org.crosswalk.tools.cli.Site.run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,31 @@ class LaptopParentsTest {
         assertThat(ids("fee")).isEqualTo("[]");
         assertThat(ids("student")).isEqualTo("[[1],[2],[3]]");
         assertThat(ids("exam")).isEqualTo("[[1],[2],[3]]");
+    }
+
+    @Test
+    void itsRightsOutlastARenameAtTheCampusAndCanOnlyGrow() throws IOException {
+        assertThat(run(1, "laptop", site.net(), "north", "pad", "--may", "write exam(mark)"))
+                .contains("exam has no column mark");
+        laptop("exam: course = 'L1'");
+        assertThat(run(1, "sql", site.net(), "pad", "INSERT INTO student VALUES (3, 'X', NULL)"))
+                .contains("this laptop may not");
+
+        Path rights = site.net().resolve("peers/pad/peer.toml");
+        String first = Files.readString(rights);
+        Files.writeString(rights, first.replace("write exam where", "read exam where"));
+        assertThat(run(1, "apply", site.net())).contains("can only be added to");
+        Files.writeString(rights, first.replace("may = [", "may = ['write student where id > 100',"));
+        Files.writeString(
+                site.net().resolve("peers/north/schema.sql"),
+                "ALTER TABLE student RENAME TO pupil;",
+                StandardOpenOption.APPEND);
+        Path mappings = site.net().resolve("mappings/laptops/pad.map");
+        Files.writeString(mappings, Files.readString(mappings).replace("north.student", "north.pupil"));
+        run(0, "apply", site.net());
+        sql("pad", "INSERT INTO student VALUES (101, 'Di', NULL)");
+        assertThat(site.rows("north", "SELECT name FROM pupil WHERE id > 2 ORDER BY id"))
+                .isEqualTo("[[\"Cy\"],[\"Di\"]]");
     }
 
     private void laptop(String filter) {

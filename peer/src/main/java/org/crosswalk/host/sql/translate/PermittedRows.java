@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.crosswalk.host.sql.layout.Cells;
 import org.crosswalk.host.sql.layout.Layout;
 import org.crosswalk.host.sql.layout.SqlType;
-import org.crosswalk.model.rights.Right;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Call;
 import org.crosswalk.model.value.Expression;

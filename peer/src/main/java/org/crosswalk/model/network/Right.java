@@ -1,11 +1,12 @@
-package org.crosswalk.model.rights;
+package org.crosswalk.model.network;
 
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.ValueException;
 
-/** Lets a person read, and perhaps write, some columns of the rows of one table that meet a condition. Columns are by position. */
+/** Lets a person or a laptop read, and perhaps write, some columns of the rows of one table that meet a condition. Columns are by position. */
 public record Right(boolean writes, Set<Integer> columns, Expression condition) {
     private static final Value TRUE = new Value.Bool(true);
 
@@ -18,6 +19,14 @@ public record Right(boolean writes, Set<Integer> columns, Expression condition) 
         } catch (ValueException _) {
             return false;
         }
+    }
+
+    /** The same for this table as it is stored. */
+    public Right stored(Table table) {
+        return new Right(
+                writes,
+                columns.stream().map(table::storedPosition).collect(Collectors.toUnmodifiableSet()),
+                condition.moved(table::storedPosition));
     }
 
     public boolean isUnconditional() {

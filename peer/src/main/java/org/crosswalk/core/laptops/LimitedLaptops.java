@@ -1,0 +1,300 @@
+package org.crosswalk.core.laptops;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.delivery.Delivery;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.delivery.Refusals;
+import org.crosswalk.core.laptops.SentChanges.Place;
+import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Replay;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.value.Tau;
+
+/** Stands between a campus's limited laptops and its rows. It lets a transaction's changes through while all of them are allowed. */
+public final class LimitedLaptops implements Replay.Screen {
+    private record Laptop(Link link, LaptopRights rights) {}
+
+    private static final String EDITION = "edition of the limited laptops";
+
+    private final Plan plan;
+    private final Rows rows;
+    private final Refusals refusals;
+    private final SentChanges sent;
+    private final Map<Integer, Laptop> byPeer = new HashMap<>();
+    private final Map<Integer, Laptop> byFeed = new HashMap<>();
+    /** What is to be judged, each with the changes that have just come. */
+    private final NavigableMap<Tau, Map<Place, List<Change>>> due = new TreeMap<>();
+
+    private final Set<Tau> refused = new HashSet<>();
+    /** The transactions that may have to be listed, or no longer. */
+    private final Set<Tau> toList = new TreeSet<>();
+
+    public LimitedLaptops(Plan plan, Rows rows, Delivery delivery) {
+        this.plan = plan;
+        this.rows = rows;
+        refusals = delivery.refusals;
+        sent = new SentChanges(rows.batch);
+        for (Link link : delivery.links) {
+            if (LaptopRights.of(plan, link.peer) instanceof LaptopRights rights) {
+                open(new Laptop(link, rights));
+            } else if (link.isClosed) {
+                sent.forget(link.peer);
+            }
+        }
+        if (!byPeer.isEmpty()) {
+            rows.batch.setTau(EDITION, plan.network.since());
+        }
+        toList.addAll(refused);
+    }
+
+    private void open(Laptop laptop) {
+        int peer = laptop.link.peer;
+        byPeer.put(peer, laptop);
+        byFeed.put(laptop.link.eventFeed(), laptop);
+        refusals.keepTelling(laptop.link);
+        sent.forbidden(peer).stream().filter(Place::isEdit).forEach(place -> refused.add(place.at()));
+        Tau judged = rows.batch.tau(EDITION);
+        if (plan.network.editions().stream()
+                .anyMatch(edition -> edition.since().isAtLeast(judged)
+                        && !grounds(edition, laptop).equals(grounds(plan.network, laptop)))) {
+            sent.of(peer).forEach(this::judgeAgain);
+        }
+    }
+
+    private List<Object> grounds(Network edition, Laptop laptop) {
+        return List.of(
+                Optional.ofNullable(LaptopRights.may(edition, laptop.link.name())),
+                Optional.ofNullable(edition.peers().get(plan.peerName(plan.self)))
+                        .map(Peer::tables));
+    }
+
+    /** Whether an edition may have changed a verdict, so that something is to be applied although nothing has arrived. */
+    public boolean hasWork() {
+        return !due.isEmpty();
+    }
+
+    private void judgeAgain(Place place) {
+        if (byPeer.containsKey(place.laptop())) {
+            var _ = arrivals(place);
+        }
+    }
+
+    private List<Change> arrivals(Place place) {
+        return due.computeIfAbsent(place.at(), _ -> new LinkedHashMap<>())
+                .computeIfAbsent(place, _ -> new ArrayList<>(1));
+    }
+
+    @Override
+    public List<Change> pass(List<Change> arrived) {
+        if (byPeer.isEmpty()) {
+            return arrived;
+        }
+        List<Change> passed = new ArrayList<>(arrived.size());
+        for (Change change : arrived) {
+            if (byFeed.get(change.feed) instanceof Laptop laptop) {
+                Row row = rows.get(change.rel, plan.open(change.row));
+                // A walk through the stored rows must also come to one of which all is refused.
+                rows.changed(row);
+                arrivals(Place.of(laptop.link.peer, change.tau, row.id)).add(change);
+            } else {
+                passed.add(change);
+            }
+        }
+        while (!due.isEmpty()) {
+            Map.Entry<Tau, Map<Place, List<Change>>> next = due.pollFirstEntry();
+            judgeTransaction(next.getKey(), Maps.filterKeys(next.getValue(), Place::isEdit), passed);
+            Maps.filterKeys(next.getValue(), place -> !place.isEdit()).forEach((place, fresh) -> {
+                boolean wasAllowed = !sent.isForbidden(place);
+                List<Change> before = judge(place, fresh);
+                follow(wasAllowed, !sent.isForbidden(place), before, fresh, passed);
+            });
+        }
+        return passed;
+    }
+
+    private void judgeTransaction(Tau txn, Map<Place, List<Change>> places, List<Change> passed) {
+        if (places.isEmpty()) {
+            return;
+        }
+        Map<Place, List<Change>> before = new LinkedHashMap<>();
+        places.forEach((place, fresh) -> before.put(place, judge(place, fresh)));
+        boolean isAllowed = sent.firstForbidden(txn).isEmpty();
+        boolean turns = isAllowed ? refused.remove(txn) : refused.add(txn);
+        if (turns) {
+            sent.of(txn.origin(), txn).forEach(place -> before.computeIfAbsent(place, this::changesAt));
+            sent.forEachReader(txn.hash(), txn, this::judgeAgain);
+        }
+        if (turns || !isAllowed) {
+            toList.add(txn);
+        }
+        before.forEach((place, old) ->
+                follow(isAllowed != turns, isAllowed, old, places.getOrDefault(place, List.of()), passed));
+    }
+
+    /** Adds what takes the rows from one verdict to the next. */
+    private static void follow(
+            boolean wasAllowed, boolean isAllowed, List<Change> before, List<Change> fresh, List<Change> passed) {
+        if (isAllowed) {
+            passed.addAll(wasAllowed ? fresh : sum(before, fresh));
+        } else if (wasAllowed) {
+            before.forEach(change -> passed.add(change.counted(-change.count)));
+        }
+    }
+
+    /** A retraction need not say by which mapping its event came. */
+    private static List<Change> sum(List<Change> before, List<Change> fresh) {
+        List<Change> sum = new ArrayList<>(before);
+        for (Change change : fresh) {
+            int twin = Iterables.indexOf(
+                    sum,
+                    old -> old.count == -change.count
+                            && old.tau.equals(change.tau)
+                            && old.txn.equals(change.txn)
+                            && old.source == change.source
+                            && old.kind == change.kind
+                            && old.body.equals(change.body));
+            if (twin < 0) {
+                sum.add(change);
+            } else {
+                sum.remove(twin);
+            }
+        }
+        return sum;
+    }
+
+    private List<Change> changesAt(Place place) {
+        int feed = requireNonNull(byPeer.get(place.laptop())).link.eventFeed();
+        return sent.at(place).stream()
+                .map(change -> change.at(rows.get(place.row()).rel, feed, change.edit))
+                .toList();
+    }
+
+    /** Stores the fresh changes and the verdict, and returns the changes that were there before. */
+    private List<Change> judge(Place place, List<Change> fresh) {
+        List<Change> before = changesAt(place);
+        List<Change> now = sum(before, fresh);
+        if (!fresh.isEmpty()) {
+            sent.put(place, now);
+            if (!refused.isEmpty()) {
+                sent.of(place.laptop(), place.row()).stream()
+                        .map(Place::at)
+                        .filter(refused::contains)
+                        .forEach(toList::add);
+            }
+        }
+        Past past = new Past(plan, rows, place.at());
+        Set<Tau> needed = now.stream()
+                .flatMap(LimitedLaptops::madeFrom)
+                .filter(txn -> txn.origin() == place.laptop() && txn.isBefore(place.at()))
+                .collect(Collectors.toSet());
+        needed.forEach(txn -> past.topics.add(txn.hash()));
+        LaptopRights rights = requireNonNull(byPeer.get(place.laptop())).rights;
+        boolean isAllowed =
+                Collections.disjoint(refused, needed) && now.stream().allMatch(change -> rights.allows(change, past));
+        sent.noteVerdict(place, !isAllowed, past.topics);
+        return before;
+    }
+
+    /** The transactions whose values a change carries, and the one that has inserted their row. */
+    private static Stream<Tau> madeFrom(Change change) {
+        List<Tau> authors = Arrays.stream(change.body.cells())
+                .flatMap(first -> Stream.iterate(first, Objects::nonNull, Cell::next))
+                .filter(cell -> !cell.equals(Cell.GONE))
+                .map(Cell::author)
+                .toList();
+        return change.count < 0 || change.kind == State.END || (authors.isEmpty() && !change.body.exists())
+                ? Stream.of()
+                : Stream.concat(authors.stream(), Stream.of(change.body.root(), change.tau.txn()));
+    }
+
+    @Override
+    public void applied(List<Change> changes) {
+        for (Change change : byPeer.isEmpty() ? List.<Change>of() : changes) {
+            if (change.tau.isBefore(sent.latest())) {
+                topics(rows.get(change.rel, plan.open(change.row)), change.tau)
+                        .forEach(topic -> sent.forEachReader(topic, change.tau, this::judgeAgain));
+            }
+        }
+    }
+
+    /** Whoever has found the row in an earlier state has read the row itself. */
+    private static Set<Long> topics(Row row, Tau from) {
+        Set<Long> topics = new HashSet<>(Set.of(row.id.hash()));
+        for (Event event : Iterables.filter(row.events, each -> each.tau.isAtLeast(from))) {
+            for (Access access : Iterables.filter(row.rel.accesses, each -> !each.isKey())) {
+                access.entries(row.key, row.stateAt(event.tau))
+                        .forEach(values -> topics.add(Past.topic(access, values)));
+            }
+        }
+        return topics;
+    }
+
+    @Override
+    public void retractRefused(Row row, int feed, List<Change> changes) {
+        if (byFeed.get(feed) instanceof Laptop laptop) {
+            sent.of(laptop.link.peer, row.id).stream()
+                    .filter(place -> refused.contains(place.at()) || sent.isForbidden(place))
+                    .forEach(place -> follow(true, false, changesAt(place), List.of(), changes));
+        }
+    }
+
+    /** Brings the list of refusals up to date. It has a transaction until the laptop has undone or replaced all of it. */
+    public void list() {
+        for (Tau txn : toList) {
+            refusals.remove(txn);
+            sent.firstForbidden(txn)
+                    .filter(_ -> sent.of(txn.origin(), txn).stream().anyMatch(this::stillCounts))
+                    .map(place -> changesAt(place).getFirst())
+                    .ifPresent(change -> refusals.add(txn, change.rel.table.name(), change.row));
+        }
+        toList.clear();
+        refusals.tell();
+    }
+
+    private boolean stillCounts(Place place) {
+        List<Change> later = sent.of(place.laptop(), place.row()).stream()
+                .filter(other -> other.at().isAfter(place.at()) && other.isEdit())
+                .flatMap(other -> changesAt(other).stream())
+                .toList();
+        return changesAt(place).stream().anyMatch(change -> !isReplaced(change, later));
+    }
+
+    private static boolean isReplaced(Change change, List<Change> later) {
+        if (later.stream().anyMatch(other -> other.kind != State.CHANGE)) {
+            return true;
+        }
+        return !change.body.exists()
+                && !later.isEmpty()
+                && IntStream.range(0, change.body.cells().length)
+                        .allMatch(c -> change.body.cell(c) == null
+                                || later.stream().anyMatch(other -> other.body.cell(c) != null));
+    }
+}

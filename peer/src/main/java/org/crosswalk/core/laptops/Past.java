@@ -1,0 +1,110 @@
+package org.crosswalk.core.laptops;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A peer's rows at each moment before some tau. It notes what is read, as <i>topics</i>: hashes of items, index entries and transactions. */
+final class Past {
+    final Set<Long> topics = new HashSet<>();
+
+    private final Plan plan;
+    private final Rows rows;
+    private final Tau end;
+
+    Past(Plan plan, Rows rows, Tau end) {
+        this.plan = plan;
+        this.rows = rows;
+        this.end = end;
+    }
+
+    static long topic(Access access, List<Value> values) {
+        return Rel.hash(new Encoder().number(access.rel().index).tuple(values).toBytes());
+    }
+
+    /** The answers to a question, the latest first, at each moment at which they can differ. */
+    <T> Stream<T> answers(Function<Tables, List<T>> question) {
+        return Stream.iterate(new Moment(end.previous()), Objects::nonNull, Moment::earlier)
+                .flatMap(moment -> question.apply(new Tables(plan, moment)).stream());
+    }
+
+    /** The rows that have had these values in a key or under a UNIQUE rule. */
+    Stream<Image> versions(Rel rel, List<Integer> columns, List<Value> values) {
+        return answers(tables -> find(tables, rel, columns, values));
+    }
+
+    /** Those that had them last. */
+    List<Image> rows(Rel rel, List<Integer> columns, List<Value> values) {
+        return find(last(), rel, columns, values);
+    }
+
+    Tables last() {
+        return new Tables(plan, new Moment(end.previous()));
+    }
+
+    private static List<Image> find(Tables tables, Rel rel, List<Integer> columns, List<Value> values) {
+        Access access = rel.access(columns);
+        return values.contains(Value.NULL)
+                ? List.of()
+                : tables.find(
+                        access,
+                        IntStream.of(access.columns())
+                                .mapToObj(c -> values.get(columns.indexOf(c)))
+                                .toList());
+    }
+
+    private final class Moment implements World {
+        private final Tau tau;
+        private Tau lastWriter = Tau.NONE;
+
+        Moment(Tau tau) {
+            this.tau = tau;
+        }
+
+        @Nullable
+        Moment earlier() {
+            return lastWriter.isNone() ? null : before(lastWriter);
+        }
+
+        private State seen(Row row) {
+            topics.add(row.id.hash());
+            rows.reach(row, tau);
+            State state = row.stateAt(tau);
+            lastWriter = Tau.max(lastWriter, state.txn());
+            return state;
+        }
+
+        @Override
+        public State state(Rel rel, List<Value> key) {
+            return seen(rows.get(rel, key));
+        }
+
+        @Override
+        public List<List<Value>> find(Access access, List<Value> values) {
+            topics.add(topic(access, values));
+            return rows.keys(access, values, this::seen);
+        }
+
+        @Override
+        public Moment before(Tau txn) {
+            return new Moment(Tau.min(tau, txn.txn().previous()));
+        }
+    }
+}
