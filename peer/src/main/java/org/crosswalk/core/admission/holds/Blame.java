@@ -57,6 +57,22 @@ final class Blame {
         return order == 0 ? worse(one, other) : order < 0 ? one : other;
     }
 
+    /**
+     * Whether the row has yet to show an edit that its writer's origin made before the other transaction. The other has then passed both
+     * while they waited, and must not leave the readers' sight for a state that was over when it was made.
+     */
+    boolean isOutdatedFor(Row row, Tau writer, Tau other) {
+        if (writer.origin() != other.origin() || !visibility.isRemote(writer) || !writer.isBefore(other)) {
+            return false;
+        }
+        rows.reach(row, writer.txn());
+        return row.events.stream()
+                .anyMatch(event -> event.txn.origin() == writer.origin()
+                        && event.txn.isAfter(writer)
+                        && event.txn.isBefore(other.txn())
+                        && event.txn.equals(visibility.pendingWave(event.born)));
+    }
+
     /** The items that may have been the parent with these values. */
     List<Row> formerParents(Columns parent, Value[] values) {
         Access access = parent.access();

@@ -125,7 +125,10 @@ final class FaultFinder {
         Row loser = changed;
         Tau weakest = Tau.NONE;
         for (Row rival : purpose == Purpose.HOLD ? rivals : List.<Row>of()) {
-            Tau weaker = blame.weaker(rival.rel, weakest, blame.claimant(rival, unique.columns()));
+            Tau claimant = blame.claimant(rival, unique.columns());
+            Tau weaker = blame.isOutdatedFor(rival, claimant, weakest)
+                    ? claimant
+                    : blame.isOutdatedFor(loser, weakest, claimant) ? weakest : blame.weaker(rival.rel, weakest, claimant);
             loser = weaker.equals(weakest) ? loser : rival;
             weakest = weaker;
         }
@@ -196,8 +199,12 @@ final class FaultFinder {
         Tau culprit = blame.writer(child, reference.child().columns());
         List<Row> weighed = new ArrayList<>(blame.items(child, reference.child().columns()));
         for (Row former : blame.formerParents(reference.parent(), values)) {
-            culprit =
-                    blame.worse(culprit, blame.writer(former, reference.parent().columns()));
+            Tau remover = blame.writer(former, reference.parent().columns());
+            if (blame.isOutdatedFor(former, remover, culprit)) {
+                culprit = remover;
+            } else if (!blame.isOutdatedFor(child, culprit, remover)) {
+                culprit = blame.worse(culprit, remover);
+            }
             weighed.add(former);
         }
         return new Fault("foreign_key", message, child, culprit, weighed);
