@@ -67,7 +67,7 @@ public final class Delivery {
         String self = plan.peers.get(plan.self);
         boolean isLaptop = links.size() == 1 && isLaptopOf(plan, self, links.getFirst().name);
         outboxes = new Outboxes(
-                plan.self, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
+                plan, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
         withdrawals = new Withdrawals(batch, links, outboxes.trees, rewrites);
@@ -318,7 +318,7 @@ public final class Delivery {
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get(i);
             long backlog =
-                    link.isGreeted ? link.lastSeq - link.window.sent() + link.window.untakenCount() : link.entryCount;
+                    link.isGreeted ? link.unsent + link.window.untakenCount() : link.entryCount;
             if (!link.isClosed) {
                 all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size() + link.heardUnsent));
             }

@@ -88,6 +88,7 @@ final class FrameWriter {
             link.presence.awaitFrom(nowMs);
         }
         link.window.add(entry, body.length);
+        link.unsent--;
         entry.body = null;
         entry.departure = link.isBehind() ? link.pace.depart(nowMs) : null;
         return true;
@@ -155,7 +156,7 @@ final class FrameWriter {
                         link.flow.send(sections.length),
                         link.flow.echo(),
                         isBusy,
-                        Math.max(0, link.lastSeq - link.window.sent()))
+                        link.unsent)
                 .write(new Encoder(sections.length + messages.length + 32));
         link.words.forEach(word -> out.octet(Section.WORD.code()).number(word));
         link.words.clear();

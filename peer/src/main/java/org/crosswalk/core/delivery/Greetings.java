@@ -100,11 +100,10 @@ final class Greetings {
         link.notePacedTaken(taken);
         link.presence.greeted(nowMs, hello.run() != link.heardRun);
         if (!link.isGreeted) {
-            link.window.restartAfter(taken);
             link.flow.restart();
             link.pace.restart();
             link.isGreeted = true;
-            outboxes.answerAgain(link);
+            outboxes.restart(link, taken);
             pages.words.tellAll(link);
         }
         link.isRecovering = hello.deferred() == Hello.RECOVERING;

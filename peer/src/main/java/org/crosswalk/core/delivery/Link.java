@@ -14,7 +14,7 @@ import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** One neighbour: a durable FIFO each way, and the state of the connection. */
+/** One neighbour: a durable queue each way, and the state of the connection. */
 public final class Link implements Neighbour {
     /** How many neighbours a peer can ever have had. A feed is a link and one of its lives. */
     public static final int MOST = 4096;
@@ -79,6 +79,13 @@ public final class Link implements Neighbour {
     final Map<Long, Entry> entries = new LinkedHashMap<>();
     final Map<Long, Debt> debts = new LinkedHashMap<>();
     long entryCount;
+
+    /** How many of them have yet to be sent on this connection. */
+    long unsent;
+
+    /** The last message that no other may pass. */
+    long lastInOrder;
+
     int openEntries;
     int openDebts;
 

@@ -1,6 +1,7 @@
 package org.crosswalk.core.delivery;
 
 import java.time.Instant;
+import org.crosswalk.core.meaning.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -45,6 +46,7 @@ public final class Outboxes {
     private final Pages pages;
     private final LongSupplier clockMs;
     final Trees trees;
+    private final QueueOrder order;
     private final Sealer sealer;
     private final Answers answers;
     private final Repetitions repetitions;
@@ -56,7 +58,7 @@ public final class Outboxes {
     private boolean mustSync;
 
     Outboxes(
-            int self,
+            Plan plan,
             Batch batch,
             Meta meta,
             List<Link> links,
@@ -65,7 +67,7 @@ public final class Outboxes {
             boolean isLaptop,
             int mostOfOneWave,
             LongSupplier clockMs) {
-        this.self = self;
+        self = plan.self;
         this.isLaptop = isLaptop;
         this.mostOfOneWave = mostOfOneWave;
         this.batch = batch;
@@ -74,6 +76,7 @@ public final class Outboxes {
         this.pages = pages;
         this.clockMs = clockMs;
         trees = new Trees(batch, links, clockMs);
+        order = new QueueOrder(plan, batch, pages);
         sealer = new Sealer(self, isLaptop, batch, meta, links, pages, deposits);
         answers = new Answers(self, isLaptop, batch, meta, links, pages, trees, sealer);
         repetitions = new Repetitions(trees, answers::review);
@@ -152,9 +155,11 @@ public final class Outboxes {
             return;
         }
         int first = isFirstHop(cause) ? Message.FIRST : 0;
-        byte[] body = new Message(flags | first, wave, launched(link, wave), rests, changes, note).encode();
-        Entry entry = trees.append(
-                link, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
+        Message message = new Message(flags | first, wave, launched(link, wave), rests, changes, note);
+        byte[] body = message.encode();
+        long seq = order.take(link, message, link.isBehind() && cause != null && !link.isLaptop && !isLaptop);
+        Entry entry = trees.add(
+                link, seq, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
         mustSync = true;
         link.pace.noteQueued(entry.weight);
         if (entry.cause != null && entry.cause.from == null && !isLaptop && !entry.isRepair) {
@@ -167,7 +172,7 @@ public final class Outboxes {
         if (Message.isPaced(flags)) {
             pace(entry, changes);
         }
-        if (entry.cause == null && (link.isBehind() || unsent(link) > MOST_UNSENT_IN_HEAP)) {
+        if (entry.cause == null && (link.isBehind() || link.unsent > MOST_UNSENT_IN_HEAP)) {
             link.entries.remove(entry.seq);
         }
     }
@@ -176,7 +181,7 @@ public final class Outboxes {
     public Map<String, Instant> firstInLine() {
         Map<String, Instant> times = new HashMap<>();
         for (Link link : links) {
-            long taken = link.isGreeted ? link.window.sent() - link.window.untakenCount() : 0;
+            long taken = link.isGreeted ? link.window.beforeUntaken() : 0;
             if (trees.entryAfter(link, taken) instanceof Entry entry) {
                 times.put(
                         link.name,
@@ -184,10 +189,6 @@ public final class Outboxes {
             }
         }
         return times;
-    }
-
-    private static long unsent(Link link) {
-        return link.lastSeq - link.window.sent();
     }
 
     /** See {@link Message#launched}. */
@@ -206,7 +207,7 @@ public final class Outboxes {
     /** Were it to wait for a backlog's window, the horizon would pass it, and all later history would be rewritten for each of its hops. */
     private static void pace(Entry entry, List<Change> changes) {
         Link link = entry.link;
-        if (link.isBehind() && (!link.isGreeted || link.isRecovering || unsent(link) >= SHORT_BACKLOG)) {
+        if (link.isBehind() && (!link.isGreeted || link.isRecovering || link.unsent >= SHORT_BACKLOG)) {
             link.leeway += entry.weight;
         } else {
             Tau earliest = changes.stream()
@@ -331,6 +332,9 @@ public final class Outboxes {
         }
         setOpen(entry, false);
         if (notices == null) {
+            if (QueueOrder.mayBePassed(seq)) {
+                order.free(link, seq, Message.decode(trees.body(entry)));
+            }
             trees.remove(entry);
         }
     }
@@ -349,7 +353,14 @@ public final class Outboxes {
         putOff.forEach(seq -> answered(link, seq, answers.putOff(Objects.requireNonNull(trees.entry(link, seq)))));
     }
 
-    void answerAgain(Link link) {
+    /** A connection begins, and the neighbour has taken this much. */
+    void restart(Link link, long taken) {
+        link.window.restartAfter(taken);
+        link.unsent = link.entryCount;
+        trees.scan(link, 0, (seq, _) -> {
+            link.unsent -= seq <= taken ? 1 : 0;
+            return seq <= taken;
+        });
         repetitions.begin(link);
     }
 

@@ -45,11 +45,13 @@ final class Trees {
         batch.forEach(Space.OUTBOX.key(), (key, record) -> {
             Decoder name = Decoder.ofKey(key);
             Link link = links.get(name.integer());
+            long seq = name.fixed64();
             link.entryCount++;
+            link.lastInOrder = QueueOrder.mayBePassed(seq) ? link.lastInOrder : seq;
             Decoder in = new Decoder(record);
             int feed = in.integer();
             if (feed != NO_CAUSE && batch.get(feed == ROOT ? rootKey(in.tau()) : debtKey(feed, in.number())) == null) {
-                open.accept(read(link, name.fixed64(), record, null));
+                open.accept(read(link, seq, record, null));
             }
         });
     }
@@ -129,16 +131,16 @@ final class Trees {
         }
     }
 
-    /** Puts a message at the end of an outbox. */
-    Entry append(Link link, @Nullable Debt cause, int weight, boolean isRepair, byte[] body) {
-        link.lastSeq++;
+    Entry add(Link link, long seq, @Nullable Debt cause, int weight, boolean isRepair, byte[] body) {
+        link.lastSeq = Math.max(link.lastSeq, seq);
+        link.unsent++;
         link.entryCount++;
         link.isChanged = true;
         Encoder record = writeCause(cause, new Encoder(body.length + 40));
         batch.put(
-                entryKey(link, link.lastSeq),
+                entryKey(link, seq),
                 record.number(weight).flag(isRepair).bytes(body));
-        return enter(link, link.lastSeq, cause, weight, isRepair);
+        return enter(link, seq, cause, weight, isRepair);
     }
 
     /** Only for one that the neighbour has not taken. */

@@ -17,6 +17,11 @@ final class Window {
         return sent;
     }
 
+    /** All messages up to this number are taken. */
+    long beforeUntaken() {
+        return untaken.isEmpty() ? sent : untaken.getFirst().entry.seq - 1;
+    }
+
     int untakenCount() {
         return untaken.size();
     }

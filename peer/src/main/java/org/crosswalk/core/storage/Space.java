@@ -38,6 +38,7 @@ public enum Space {
     EDITION_ROW('H'),
     LINK('k'),
     OUTBOX('o'),
+    TOPIC('^'),
     WITHDRAWAL('V'),
     DEBT('d'),
     STUCK('w'),
