@@ -27,7 +27,11 @@ public final class Patience {
 
     /** A condition that cannot be read counts as not yet met. */
     public static void await(String what, Condition condition) {
-        long deadline = System.nanoTime() + LIMIT.toNanos();
+        await(what, LIMIT, condition);
+    }
+
+    public static void await(String what, Duration limit, Condition condition) {
+        long deadline = System.nanoTime() + limit.toNanos();
         IOException last = null;
         while (System.nanoTime() < deadline) {
             try {

@@ -19,6 +19,8 @@ final class Mishaps implements Trouble {
         OFFLINE
     }
 
+    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(30);
+
     private final Stage stage;
     private final Duration length;
     private @Nullable Future<Void> current;
@@ -33,7 +35,7 @@ final class Mishaps implements Trouble {
     @Override
     public void prepare() throws IOException {
         for (Campus campus : stage.registers().consortium.campuses()) {
-            process(campus);
+            process(stage, campus);
         }
     }
 
@@ -61,28 +63,16 @@ final class Mishaps implements Trouble {
     private void inflict(Mishap mishap, Campus campus) throws IOException, InterruptedException {
         PeerClient client = stage.peers().at(campus.index());
         switch (mishap) {
-            case WIPE -> {
-                // Its clerks have stopped, so from now on nothing may be lost, and the model stays right.
-                stage.sender().awaitAnswers();
-                Patience.await(
-                        campus.name() + " has nothing on one disk only",
-                        () -> client.status().onOneDisk() == 0);
-                stage.site().kill(campus);
-                Folders.delete(stage.site().data().resolve(campus.name()));
-                stage.site().up();
-                Patience.await(
-                        campus.name() + " has recovered",
-                        () -> client.status().state().equals("ready"));
-            }
+            case WIPE -> wipe(stage, campus);
             case KILL -> {
                 stage.site().kill(campus);
                 Thread.sleep(length);
                 stage.site().up();
             }
             case FREEZE -> {
-                Machine.setFrozen(process(campus), true);
+                Machine.setFrozen(process(stage, campus), true);
                 Thread.sleep(length);
-                Machine.setFrozen(process(campus), false);
+                Machine.setFrozen(process(stage, campus), false);
             }
             case OFFLINE -> {
                 client.setOffline(true);
@@ -92,7 +82,21 @@ final class Mishaps implements Trouble {
         }
     }
 
-    private ProcessHandle process(Campus campus) throws IOException {
+    /** Returns how many nanoseconds it took from the start on an empty disk until the campus served again. */
+    static long wipe(Stage stage, Campus campus) throws IOException, InterruptedException {
+        PeerClient client = stage.peers().at(campus.index());
+        // Its clerks have stopped, so from now on nothing may be lost, and the model stays right.
+        stage.sender().awaitAnswers();
+        Patience.await(campus.name() + " has nothing on one disk only", () -> client.status().onOneDisk() == 0);
+        stage.site().kill(campus);
+        Folders.delete(stage.site().data().resolve(campus.name()));
+        long startNanos = System.nanoTime();
+        stage.site().up();
+        Patience.await(campus.name() + " has recovered", LONGEST_RECOVERY, () -> client.status().state().equals("ready"));
+        return System.nanoTime() - startNanos;
+    }
+
+    private static ProcessHandle process(Stage stage, Campus campus) throws IOException {
         return stage.site()
                 .process(campus)
                 .orElseThrow(() -> new IOException("--mishaps needs " + campus.name() + " to run on this machine"));

@@ -35,6 +35,9 @@ final class RunOptions {
             description = "Wipe one campus after another, or kill it, freeze it or take it offline for this long.")
     int mishapSeconds;
 
+    @Option(names = "--lose-disk", description = "Wipe the largest campus as the load begins, and time its recovery.")
+    boolean losesDisk;
+
     @Option(names = "--laptop-edits", paramLabel = "N", description = "Edits that the laptop returns with.")
     int laptopEdits;
 
@@ -69,6 +72,9 @@ final class RunOptions {
         }
         if (mishapSeconds > 0) {
             troubles.add(new Mishaps(stage, Duration.ofSeconds(mishapSeconds)));
+        }
+        if (losesDisk) {
+            troubles.add(new DiskLoss(stage));
         }
         return troubles;
     }
