@@ -32,14 +32,17 @@ final class FrameChecks {
         return stamp;
     }
 
-    Pages.Telling telling(Pages.Telling telling) {
+    /** Several neighbours tell the same, and the entries that this peer has already are never read. */
+    Pages.Telling telling(Pages.Telling telling, long knownVersion) {
         require(telling.origin() >= 0, "a page of nobody");
         if (telling.stretch() instanceof Page.Stretch stretch) {
             long version = 0;
             for (Page.Entry entry : stretch.entries()) {
                 require(entry.version() > version && entry.wave().origin() == telling.origin(), "a stray notice");
                 version = entry.version();
-                notices(entry.notices());
+                if (version > knownVersion) {
+                    notices(entry.notices());
+                }
             }
             require(version <= stretch.reached() && stretch.floor() <= stretch.reached() + 1, "a page out of order");
         }

@@ -73,7 +73,8 @@ final class FrameReader {
     private Runnable section(Link link, Decoder in) {
         return switch (Section.of(in.octet())) {
             case PAGE -> {
-                Pages.Telling telling = checks.telling(Pages.Telling.read(in));
+                Pages.Telling telling = Pages.Telling.read(in);
+                checks.telling(telling, delivery.pages.version(telling.origin()));
                 yield () -> delivery.pages.take(link, telling);
             }
             case WANT -> {

@@ -127,55 +127,15 @@ public record Notice(
             }
         }
         if (!notices.isEmpty() || message.is(Message.REPAIR)) {
-            Encoder out = new Encoder().number(from).number(to).tau(insert);
-            all.fixed64(token)
-                    .bytes(out.list(notices, notice -> notice.write(out)).toBytes());
-        }
-    }
-
-    private void write(Encoder out) {
-        out.number(head)
-                .number(edit)
-                .tau(birth)
-                .fixed32(key)
-                .flag(isTested)
-                .fixed32(subject)
-                .list(constants, out::fixed32);
-        out.list(effects, effect -> {
-            effect.route.write(out.signed(effect.kind));
-            out.tau(effect.repeated);
-        });
-        out.flag(placeholder != null);
-        if (placeholder != null) {
-            out.value(placeholder);
+            all.fixed64(token).bytes(NoticeGroup.write(from, to, insert, notices));
         }
     }
 
     public static List<Notice> read(byte[] bytes) {
         List<Notice> notices = new ArrayList<>();
-        Decoder in = new Decoder(bytes);
-        while (in.hasMore()) {
+        for (Decoder in = new Decoder(bytes); in.hasMore(); ) {
             boolean isPutOff = in.fixed64() == PUT_OFF;
-            in.count();
-            int from = in.integer();
-            int to = in.integer();
-            Tau insert = in.tau();
-            for (int left = in.count(); left > 0; left--) {
-                notices.add(new Notice(
-                        from,
-                        to,
-                        insert,
-                        in.integer(),
-                        in.integer(),
-                        in.tau(),
-                        in.fixed32(),
-                        in.flag(),
-                        in.fixed32(),
-                        Set.copyOf(in.list(in::fixed32)),
-                        in.list(() -> new Effect((int) in.signed(), Route.read(in), in.tau())),
-                        in.flag() ? in.value() : null,
-                        isPutOff));
-            }
+            notices.addAll(NoticeGroup.read(new Decoder(in.bytes()), isPutOff));
         }
         return notices;
     }

@@ -2,6 +2,8 @@ package org.crosswalk.core.admission.waiting;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +25,11 @@ import org.crosswalk.model.value.Tau;
 final class Decision {
     /** How long a wave may be unsealed before it is listed as waiting for its origin. */
     private static final long SEAL_PATIENCE_MS = 6_000;
+
+    /** Of one origin's stuck waves, about so many bytes of notices are judged in a decision. A backlog can be sealed all at once. */
+    private static final int MOST_NOTICE_BYTES = 64 << 10;
+
+    private static final int BYTES_FOR_A_WAVE = 256;
 
     private final WaveTable waves;
     private final Precedence precedence;
@@ -70,12 +77,15 @@ final class Decision {
     Set<OpenWave> ready(long nowMs, boolean isRecovering, Predicate<Tau> hadShown) {
         wakeAtMs = Long.MAX_VALUE;
         Deque<OpenWave> toJudge = new ArrayDeque<>(waves.active());
+        Multiset<Integer> judgedBytes = HashMultiset.create();
         while (toJudge.poll() instanceof OpenWave wave) {
             if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
                 wave.hadShown = true;
                 wave.become(WaveState.COMPLETE);
-            } else if (wave.state() == WaveState.UNDECIDED) {
+            } else if (wave.state() == WaveState.UNDECIDED && (isRecovering || fits(wave.stamp, judgedBytes))) {
                 judge(wave, nowMs, isRecovering);
+            } else if (wave.state() == WaveState.UNDECIDED) {
+                wakeAtMs = nowMs;
             }
             if (!wave.state().isParked() && !wave.waiters.isEmpty()) {
                 wakeWaiters(wave, toJudge);
@@ -88,6 +98,16 @@ final class Decision {
                 .forEach(ready::add);
         while (!ready.isEmpty() && keepBack(ready)) {}
         return ready;
+    }
+
+    private boolean fits(Tau wave, Multiset<Integer> bytesByOrigin) {
+        if (bytesByOrigin.count(wave.origin()) >= MOST_NOTICE_BYTES) {
+            return false;
+        }
+        if (pages.isSealed(wave) && pages.isStuck(wave)) {
+            bytesByOrigin.add(wave.origin(), BYTES_FOR_A_WAVE + pages.notices(wave).length);
+        }
+        return true;
     }
 
     private void judge(OpenWave wave, long nowMs, boolean isRecovering) {

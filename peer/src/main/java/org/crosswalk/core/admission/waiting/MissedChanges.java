@@ -18,6 +18,8 @@ import org.crosswalk.model.value.Value;
 
 /** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
 final class MissedChanges {
+    private record HeadEffect(int head, int kind) {}
+
     private final Plan plan;
 
     private final Reach reach;
@@ -26,6 +28,8 @@ final class MissedChanges {
     private final Map<Tau, List<Excuse>> excusesByEdit;
     private final Tau guardsUpTo;
     private final Map<Place, Boolean> filledParents = new HashMap<>();
+    private final Map<HeadEffect, List<Place>> placesAtMost = new HashMap<>();
+    private final Map<Integer, Boolean> openGuards = new HashMap<>();
 
     /** Guards that were opened after {@code guardsUpTo} do not count. */
     MissedChanges(Plan plan, Reach reach, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
@@ -65,17 +69,25 @@ final class MissedChanges {
             return true;
         }
         int kind = effect.kind() == Effect.ERASES ? Effect.ENDS : effect.kind();
-        List<Place> places = reach.atMost(notice.head(), kind).toList();
-        boolean isOpen = places.stream().anyMatch(Place::isGuarded) && facts.isGuardOpen(notice.subject(), guardsUpTo);
-        List<Place> lacking = places.stream()
-                .filter(place -> (isOpen || !place.isGuarded())
-                        && facts.hasRowFor(notice.key(), effect, place)
-                        && !hasLanded(notice, effect.kind(), place)
-                        && !isExcused(notice, effect.kind(), place))
-                .toList();
+        List<Place> places = placesAtMost.computeIfAbsent(
+                new HeadEffect(notice.head(), kind),
+                _ -> reach.atMost(notice.head(), kind).toList());
+        List<Place> lacking = new ArrayList<>(0);
+        for (Place place : places) {
+            if ((!place.isGuarded() || isGuardOpen(notice.subject()))
+                    && facts.hasRowFor(notice.key(), effect, place)
+                    && !hasLanded(notice, effect.kind(), place)
+                    && !isExcused(notice, effect.kind(), place)) {
+                lacking.add(place);
+            }
+        }
         return !lacking.isEmpty()
                 && reach.of(notice.head(), kind, effect.route())
                         .anyMatch(place -> lacking.contains(place) && !facts.isInGhost(wave, notice.birth(), place));
+    }
+
+    private boolean isGuardOpen(int subject) {
+        return openGuards.computeIfAbsent(subject, _ -> facts.isGuardOpen(subject, guardsUpTo));
     }
 
     /**
