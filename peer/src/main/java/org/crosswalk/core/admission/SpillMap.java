@@ -26,7 +26,9 @@ public final class SpillMap<K, V> {
         PENDING,
         HELD,
         MATCHES,
-        PARKED
+        PARKED,
+        STALE_ROWS,
+        STALE_WAVES
     }
 
     public record Codec<K, V>(BiConsumer<K, Encoder> key, BiConsumer<V, Encoder> write, Function<Decoder, V> read) {}

@@ -128,7 +128,9 @@ final class FaultFinder {
             Tau claimant = blame.claimant(rival, unique.columns());
             Tau weaker = blame.isOutdatedFor(rival, claimant, weakest)
                     ? claimant
-                    : blame.isOutdatedFor(loser, weakest, claimant) ? weakest : blame.weaker(rival.rel, weakest, claimant);
+                    : blame.isOutdatedFor(loser, weakest, claimant)
+                            ? weakest
+                            : blame.weaker(rival.rel, weakest, claimant);
             loser = weaker.equals(weakest) ? loser : rival;
             weakest = weaker;
         }

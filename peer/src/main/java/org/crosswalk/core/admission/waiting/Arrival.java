@@ -117,7 +117,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         }
         noteExcuse(write, change);
         if (kind == Kind.REMOTE) {
-            gate.staleRows().addPassed(change, write.staleRows());
+            gate.staleRows().addPassed(row, change, write.staleRows());
         }
         gate.keys().note(row, change);
         if (gate.constants().mayOverrule(change)) {

@@ -41,14 +41,14 @@ final class Completeness {
             return null;
         }
         if (pages.isStuck(wave.stamp) && !(wave.hasShown && wave.writes.isEmpty())) {
-            wave.stuckInserts.clear();
+            wave.stuckNeeds.clear();
             MissedChanges missed = new MissedChanges(
                     plan, constants.reach(), facts, wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER);
             for (Notice notice : missed.among(Notice.read(pages.notices(wave.stamp)))) {
                 if (notice.insert().isNone()) {
                     return Absence.of(notice);
                 }
-                wave.stuckInserts.add(notice.insert());
+                wave.stuckNeeds.add(notice.insert());
             }
         }
         return wave.hasShown ? null : staleRows.absence(wave);

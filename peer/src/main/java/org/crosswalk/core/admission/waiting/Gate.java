@@ -55,7 +55,7 @@ public final class Gate implements Pages.Listener {
         keys = new KnownKeys(plan, batch, constants.reach());
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
-        staleRows = new StaleRows(plan, constants);
+        staleRows = new StaleRows(plan, batch, constants);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(plan, batch, pages, constants, facts, staleRows);
@@ -83,6 +83,7 @@ public final class Gate implements Pages.Listener {
         this.isRecovering = isRecovering;
         visibility.trim();
         waves.trim();
+        staleRows.trim();
     }
 
     /** When a seal will be overdue. */

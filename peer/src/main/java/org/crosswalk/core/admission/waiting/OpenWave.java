@@ -23,8 +23,8 @@ final class OpenWave {
     final boolean hasShown;
 
     final List<PendingWrite> writes = new ArrayList<>(1);
-    /** The stuck inserts of rows that it edits, where the edit may come here. */
-    final Set<Tau> stuckInserts = new TreeSet<>();
+    /** The stuck waves that insert a row which it edits, where the edit may come here, or end a row whose key it takes. */
+    final Set<Tau> stuckNeeds = new TreeSet<>();
     /** The waves that are parked behind it. */
     final Set<Tau> waiters = new LinkedHashSet<>(0);
 
@@ -68,7 +68,7 @@ final class OpenWave {
         requireNonNull(absence)
                 .write(out)
                 .list(writes, write -> out.number(write.id()))
-                .list(stuckInserts, out::tau)
+                .list(stuckNeeds, out::tau)
                 .list(waiters, out::tau);
     }
 
@@ -78,7 +78,7 @@ final class OpenWave {
         wave.state = WaveState.valueOf(in.text());
         wave.absence = Absence.read(in);
         wave.writes.addAll(in.list(() -> PendingWrite.load(batch, in.number())));
-        wave.stuckInserts.addAll(in.list(in::tau));
+        wave.stuckNeeds.addAll(in.list(in::tau));
         wave.waiters.addAll(in.list(in::tau));
         return wave;
     }

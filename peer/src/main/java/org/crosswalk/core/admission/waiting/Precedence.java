@@ -83,7 +83,7 @@ final class Precedence {
                 && test.test(earlier)) {
             return earlier;
         }
-        for (Tau insert : wave.stuckInserts) {
+        for (Tau insert : wave.stuckNeeds) {
             if (waves.get(insert) instanceof OpenWave other && !other.hasShown && test.test(other)) {
                 return other;
             }

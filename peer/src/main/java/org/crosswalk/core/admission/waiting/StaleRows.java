@@ -5,81 +5,187 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.SpillMap;
+import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of other peers that have yet to hear of a change which their mappings test. What later waves bring from those
- * rows may be taken back, so such waves wait too. A row is known by its table and the tag of its key.
+ * The rows that have yet to hear of a stuck change, and that later waves must not rely on. There are two kinds.
+ *
+ * <ul>
+ *   <li>A row of another peer, whose mappings test the change. What later waves bring from there may be taken back. It is known by its table
+ *       and the tag of its key.
+ *   <li>A row here whose end is stuck. If its key were entered again and deleted, it would show once more. It is known by its birth.
+ * </ul>
  */
 final class StaleRows {
-    private final Plan plan;
-    private final Constants constants;
-    /** By row: the stuck waves that change it. */
-    private final Map<Long, TreeMap<Tau, Absence>> byRow = new HashMap<>();
+    /** Of one stuck wave: its rows, and the waves that wait for it. */
+    private record Stuck(Set<Long> rows, Set<Tau> waiters) {
+        void write(Encoder out) {
+            out.list(rows, out::fixed64).list(waiters, out::tau);
+        }
 
-    private final Map<Tau, Set<Long>> rowsOfWave = new HashMap<>();
-    private final Map<Tau, Set<Tau>> waiters = new HashMap<>();
-
-    StaleRows(Plan plan, Constants constants) {
-        this.plan = plan;
-        this.constants = constants;
+        static Stuck read(Decoder in) {
+            return new Stuck(new HashSet<>(in.list(in::fixed64)), new TreeSet<>(in.list(in::tau)));
+        }
     }
 
+    private static final int MOST_IN_HEAP = 1_024;
+
+    private final Plan plan;
+    private final Constants constants;
+
+    /** By row: the stuck waves that change it. */
+    private final SpillMap<Long, NavigableMap<Tau, Absence>> byRow;
+
+    private final SpillMap<Tau, Stuck> byWave;
+
+    StaleRows(Plan plan, Batch batch, Constants constants) {
+        this.plan = plan;
+        this.constants = constants;
+        byRow = new SpillMap<>(
+                batch,
+                SpillMap.Name.STALE_ROWS,
+                MOST_IN_HEAP,
+                new SpillMap.Codec<>((row, out) -> out.fixed64(row), StaleRows::writeWaves, StaleRows::readWaves));
+        byWave = new SpillMap<>(
+                batch,
+                SpillMap.Name.STALE_WAVES,
+                MOST_IN_HEAP,
+                new SpillMap.Codec<>((wave, out) -> out.tau(wave), Stuck::write, Stuck::read));
+    }
+
+    private static void writeWaves(Map<Tau, Absence> waves, Encoder out) {
+        waves.forEach((wave, absence) -> absence.write(out.tau(wave)));
+    }
+
+    private static NavigableMap<Tau, Absence> readWaves(Decoder in) {
+        NavigableMap<Tau, Absence> waves = new TreeMap<>();
+        while (in.hasMore()) {
+            waves.put(in.tau(), Absence.read(in));
+        }
+        return waves;
+    }
+
+    /** A tag is odd. */
     private static long row(int table, int tag) {
         return (long) table << 32 | Integer.toUnsignedLong(tag);
     }
 
-    /** Takes what is now stuck of a wave, and returns the waves that are to be judged again. */
-    Set<Tau> noticed(Tau wave, List<Notice> notices) {
-        for (long row : Objects.requireNonNullElse(rowsOfWave.remove(wave), Set.<Long>of())) {
-            byRow.computeIfPresent(row, (_, waves) -> waves.remove(wave) != null && waves.isEmpty() ? null : waves);
-        }
-        for (Notice notice : notices) {
-            if (notice.isTested() && notice.to() != plan.self) {
-                long row = row(constants.reach().tableOf(notice.head()), notice.key());
-                byRow.computeIfAbsent(row, _ -> new TreeMap<>()).put(wave, Absence.of(notice));
-                rowsOfWave.computeIfAbsent(wave, _ -> new HashSet<>()).add(row);
-            }
-        }
-        return Objects.requireNonNullElse(waiters.remove(wave), Set.of());
+    private static long rowHere(Tau birth) {
+        return Rel.hash(new Encoder().tau(birth).toBytes()) >>> 2 << 1;
     }
 
-    /** Adds the stale rows that a change has come through. */
-    void addPassed(Change change, Set<Long> passed) {
-        if (byRow.isEmpty() || change.count < 0 || change.kind == State.END) {
+    private static boolean isHere(long row) {
+        return row % 2 == 0;
+    }
+
+    void trim() {
+        byRow.trim();
+        byWave.trim();
+    }
+
+    /** Takes what is now stuck of a wave, and returns the waves that are to be judged again. */
+    Set<Tau> noticed(Tau wave, List<Notice> notices) {
+        Stuck before = Objects.requireNonNullElse(byWave.remove(wave), new Stuck(Set.of(), Set.of()));
+        for (long row : before.rows) {
+            if (byRow.get(row) instanceof Map<Tau, Absence> waves && waves.remove(wave) != null && waves.isEmpty()) {
+                byRow.remove(row);
+            }
+        }
+        Map<Long, Absence> rows = new HashMap<>();
+        for (Notice notice : notices) {
+            if (notice.isTested() && notice.to() != plan.self) {
+                rows.put(row(constants.reach().tableOf(notice.head()), notice.key()), Absence.of(notice));
+            }
+            if (notice.effects().stream().anyMatch(effect -> effect.kind() == Effect.ENDS)) {
+                rows.put(rowHere(notice.birth()), Absence.of(notice));
+            }
+        }
+        rows.forEach((row, absence) -> {
+            NavigableMap<Tau, Absence> waves = Objects.requireNonNullElseGet(byRow.get(row), TreeMap::new);
+            waves.put(wave, absence);
+            byRow.put(row, waves);
+        });
+        if (!rows.isEmpty()) {
+            byWave.put(wave, new Stuck(new HashSet<>(rows.keySet()), new TreeSet<>()));
+        }
+        return before.waiters;
+    }
+
+    /** Adds the rows of other peers that a change has come through, and the rows here whose key it takes. */
+    void addPassed(Row target, Change change, Set<Long> passed) {
+        if (change.count < 0 || change.kind == State.END) {
             return;
         }
+        if (change.kind == State.START && change.body.exists() && mayHaveHadOther(target, change.body.birth())) {
+            target.state().inputs().stream()
+                    .map(input -> input.claim())
+                    .filter(claim -> claim.exists() && !claim.birth().equals(change.body.birth()))
+                    .forEach(claim -> passed.add(rowHere(claim.birth())));
+        }
+        if (!byRow.isEmpty()) {
+            addPassedElsewhere(change, passed);
+        }
+    }
+
+    private static boolean mayHaveHadOther(Row row, Tau birth) {
+        for (Event event : row.events) {
+            if (!event.body.birth().equals(birth)) {
+                return true;
+            }
+        }
+        return row.baseTau.isSome();
+    }
+
+    private void addPassedElsewhere(Change change, Set<Long> passed) {
         int tag = NoticeWriter.tagOfKey(plan, change);
         Stream.concat(
                         Arrays.stream(change.body.cells()),
                         Stream.of(change.body.exists() ? change.body.support() : null))
                 .filter(Objects::nonNull)
                 .flatMapToInt(cell -> cell.route().tables())
+                .distinct()
                 .mapToLong(table -> row(table, tag))
-                .filter(byRow::containsKey)
+                .filter(row -> byRow.get(row) != null)
                 .forEach(passed::add);
     }
 
-    /** Where an earlier wave's change of a row that this one came through is stuck, or null. */
+    /**
+     * Where an earlier wave's change of another peer's row that this one came through is stuck, or null. It also has the wave need those of
+     * its origin that end a row whose key it takes.
+     */
     @Nullable
     Absence absence(OpenWave wave) {
         for (PendingWrite write : wave.writes) {
             for (long row : write.staleRows()) {
-                if (byRow.get(row) instanceof TreeMap<Tau, Absence> stuck
-                        && stuck.firstKey().isBefore(wave.stamp)) {
-                    waiters.computeIfAbsent(stuck.firstKey(), _ -> new TreeSet<>())
-                            .add(wave.stamp);
+                if (!(byRow.get(row) instanceof NavigableMap<Tau, Absence> stuck)) {
+                    continue;
+                }
+                if (isHere(row)) {
+                    stuck.headMap(wave.stamp).keySet().stream()
+                            .filter(ender -> ender.origin() == wave.stamp.origin())
+                            .forEach(wave.stuckNeeds::add);
+                } else if (stuck.firstKey().isBefore(wave.stamp)) {
+                    Objects.requireNonNull(byWave.get(stuck.firstKey())).waiters.add(wave.stamp);
                     return stuck.firstEntry().getValue();
                 }
             }

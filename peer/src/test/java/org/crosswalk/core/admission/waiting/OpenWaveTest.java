@@ -31,7 +31,7 @@ class OpenWaveTest {
     void aParkedWaveComesBackFromTheStoreAsItWas() {
         wave.become(WaveState.INCOMPLETE);
         wave.setAbsence(new Absence(3, 4, true, false));
-        wave.stuckInserts.add(Tau.stamp(5, 2));
+        wave.stuckNeeds.add(Tau.stamp(5, 2));
         wave.waiters.addAll(List.of(Tau.stamp(9, 1), Tau.stamp(8, 3)));
         Encoder out = new Encoder();
         wave.write(out);
