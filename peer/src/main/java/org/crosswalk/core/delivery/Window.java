@@ -8,6 +8,10 @@ final class Window {
     private record Untaken(Entry entry, int bytes) {}
 
     private final Deque<Untaken> untaken = new ArrayDeque<>();
+
+    /** Those of them that a wave has waited for. */
+    private final Deque<Entry> awaited = new ArrayDeque<>();
+
     private long sent;
     private int untakenBytes;
     private int unanswered;
@@ -38,6 +42,7 @@ final class Window {
     void restartAfter(long taken) {
         sent = taken;
         untaken.clear();
+        awaited.clear();
         untakenBytes = 0;
     }
 
@@ -48,6 +53,9 @@ final class Window {
     void add(Entry entry, int bytes) {
         sent = entry.seq;
         untaken.add(new Untaken(entry, bytes));
+        if (entry.isOpen) {
+            awaited.add(entry);
+        }
         untakenBytes += bytes;
         unanswered += entry.weight;
         entry.isInWindow = true;
@@ -59,6 +67,9 @@ final class Window {
         while (!untaken.isEmpty() && untaken.getFirst().entry.seq <= upTo) {
             untakenBytes -= untaken.removeFirst().bytes;
             isProgress = true;
+        }
+        while (!awaited.isEmpty() && awaited.getFirst().seq <= upTo) {
+            awaited.removeFirst();
         }
         return isProgress;
     }
@@ -81,8 +92,11 @@ final class Window {
         return untaken.isEmpty() ? Long.MAX_VALUE : untaken.getFirst().entry.queuedMs;
     }
 
-    /** The same, if a wave waits for it; else {@code Long.MAX_VALUE}. */
+    /** The same of the first that a wave waits for, or {@code Long.MAX_VALUE}. */
     long oldestMs() {
-        return !untaken.isEmpty() && untaken.getFirst().entry.isOpen ? untakenSinceMs() : Long.MAX_VALUE;
+        while (!awaited.isEmpty() && !awaited.getFirst().isOpen) {
+            awaited.removeFirst();
+        }
+        return awaited.isEmpty() ? Long.MAX_VALUE : awaited.getFirst().queuedMs;
     }
 }
