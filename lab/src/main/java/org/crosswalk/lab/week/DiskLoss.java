@@ -39,6 +39,7 @@ final class DiskLoss implements Trouble {
 
     @Override
     public void finish(Tracker.Verdict verdict, Lane live) throws IOException, InterruptedException {
-        stage.report().figure(campus.name() + " serves again after", Report.decimal(Parallel.await(recovery) / 1e9) + " s");
+        stage.report()
+                .figure(campus.name() + " serves again after", Report.decimal(Parallel.await(recovery) / 1e9) + " s");
     }
 }

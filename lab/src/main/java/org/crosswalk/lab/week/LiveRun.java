@@ -186,7 +186,9 @@ final class LiveRun {
 
     /** A campus that works offline still answers. An audited run may have faults that the driver is not told of. */
     private boolean mayBeAbsent(Campus campus) {
-        return options.audit || (options.losesDisk && campus.index() == Consortium.LARGEST) || (down.get(campus.index()) && traffic.closed.get(campus.index()));
+        return options.audit
+                || (options.losesDisk && campus.index() == Consortium.LARGEST)
+                || (down.get(campus.index()) && traffic.closed.get(campus.index()));
     }
 
     private String state() {

@@ -87,12 +87,17 @@ final class Mishaps implements Trouble {
         PeerClient client = stage.peers().at(campus.index());
         // Its clerks have stopped, so from now on nothing may be lost, and the model stays right.
         stage.sender().awaitAnswers();
-        Patience.await(campus.name() + " has nothing on one disk only", () -> client.status().onOneDisk() == 0);
+        Patience.await(
+                campus.name() + " has nothing on one disk only",
+                () -> client.status().onOneDisk() == 0);
         stage.site().kill(campus);
         Folders.delete(stage.site().data().resolve(campus.name()));
         long startNanos = System.nanoTime();
         stage.site().up();
-        Patience.await(campus.name() + " has recovered", LONGEST_RECOVERY, () -> client.status().state().equals("ready"));
+        Patience.await(
+                campus.name() + " has recovered",
+                LONGEST_RECOVERY,
+                () -> client.status().state().equals("ready"));
         return System.nanoTime() - startNanos;
     }
 

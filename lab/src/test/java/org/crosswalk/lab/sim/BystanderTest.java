@@ -10,7 +10,6 @@ import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Home sends its grades to a troubled peer and to a well one. A stranger shares only a catalogue with home's archive. So it is no neighbour
@@ -52,7 +51,6 @@ class BystanderTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("a neighbour is told of all that is stuck, against the loss of a disk")
     void norIfItIsTheWellOnesNeighbour() {
         network = network("well");
         cluster = new Cluster(network, 1, Timing.USUAL, this);

@@ -170,6 +170,7 @@ final class VirtualWeek implements Observer {
 
     /** The share of the deliveries with none of these campuses on their way that are held, as {@link Outage} counts it. */
     double heldWithNothingMissing(BitSet down) {
+        Lane lane = new Lane();
         int complete = 0;
         int held = 0;
         for (Campus campus : registers.consortium.campuses()) {
@@ -179,7 +180,7 @@ final class VirtualWeek implements Observer {
                 held(host(index)).forEach(hold -> holds.add(hold.transaction()));
             }
             for (Transaction transaction : sent) {
-                Flight flight = new Flight(transaction, requireNonNull(transaction.answer), 0, new Lane());
+                Flight flight = new Flight(transaction, requireNonNull(transaction.answer), 0, lane);
                 if (flight.stop(index, 0) && !flight.cutOff(index, down)) {
                     complete++;
                     held += holds.contains(flight.answer.transaction()) && !transaction.heldAt.get(index) ? 1 : 0;

@@ -66,8 +66,8 @@ public final class Delivery {
         deposits = new Deposits(plan.self, batch, meta, links, peerKey, this::nowMs, this::wallMs);
         String self = plan.peers.get(plan.self);
         boolean isLaptop = links.size() == 1 && isLaptopOf(plan, self, links.getFirst().name);
-        outboxes = new Outboxes(
-                plan, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
+        outboxes =
+                new Outboxes(plan, batch, meta, links, pages, deposits, isLaptop, limits.unsealedRows(), this::nowMs);
         horizon = new Horizon(plan.self, links);
         rewrites = new Rewrites(plan.self, batch, pages);
         withdrawals = new Withdrawals(batch, links, outboxes.trees, rewrites);
@@ -317,8 +317,7 @@ public final class Delivery {
         List<Status.Link> all = new ArrayList<>(links.size());
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get(i);
-            long backlog =
-                    link.isGreeted ? link.unsent + link.window.untakenCount() : link.entryCount;
+            long backlog = link.isGreeted ? link.unsent + link.window.untakenCount() : link.entryCount;
             if (!link.isClosed) {
                 all.add(new Status.Link(link.name, link.isGreeted, backlog, link.inbox.size() + link.heardUnsent));
             }

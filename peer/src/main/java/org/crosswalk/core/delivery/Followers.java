@@ -174,6 +174,10 @@ final class Followers {
         }
     }
 
+    boolean isFollower(Link link, Page page) {
+        return of(page).stream().anyMatch(follower -> follower.link == link && !follower.isGuest);
+    }
+
     /** Those that hear of its notices now. */
     List<Link> audience(Page page) {
         return of(page).stream()

@@ -1,7 +1,6 @@
 package org.crosswalk.core.delivery;
 
 import java.time.Instant;
-import org.crosswalk.core.meaning.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.deposits.OwnLog;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;

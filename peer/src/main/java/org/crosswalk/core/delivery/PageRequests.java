@@ -93,6 +93,10 @@ final class PageRequests {
         toldBy.computeIfAbsent(link, _ -> new HashSet<>()).add(origin);
     }
 
+    boolean hasTold(Link link, int origin) {
+        return toldBy.getOrDefault(link, Set.of()).contains(origin);
+    }
+
     /** Asks anew if a neighbour has come, or has been given up on. */
     void watchLinks(Iterable<Page> known) {
         for (int i = 0; i < links.size(); i++) {

@@ -101,6 +101,7 @@ public final class Pages {
 
     private final Plan plan;
     private final Batch batch;
+    private final List<Link> links;
     private final Map<Integer, Page> pages = new HashMap<>();
     private final Page.Observer observer = new Observer();
     private final Followers followers;
@@ -111,6 +112,7 @@ public final class Pages {
     Pages(Plan plan, Batch batch, List<Link> links) {
         this.plan = plan;
         this.batch = batch;
+        this.links = links;
         followers = new Followers(links);
         requests = new PageRequests(plan, links, this::page);
         words = new Words(batch, links);
@@ -188,13 +190,21 @@ public final class Pages {
         }
     }
 
+    /** The neighbours that are there, and tell this peer of an origin's page or follow it here. */
+    public List<Link> concernedBy(int origin) {
+        return links.stream()
+                .filter(link -> link.isPresent()
+                        && (requests.hasTold(link, origin) || followers.isFollower(link, page(origin))))
+                .toList();
+    }
+
     /** All of an origin's waves up to this one have arrived everywhere. */
     Tau lastWhole(int origin) {
         return page(origin).lastWhole();
     }
 
     long version(int origin) {
-        return page(origin).version();
+        return pages.get(origin) instanceof Page page ? page.version() : 0;
     }
 
     void seal(int origin, Tau upTo) {

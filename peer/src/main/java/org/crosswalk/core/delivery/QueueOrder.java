@@ -1,15 +1,15 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.core.store.Batch;
-import org.crosswalk.model.value.Tau;
 import java.util.stream.LongStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Tau;
 
 /**
  * Gives each message its place in an outbox, which is its number. A backlog is numbered with gaps, and a message that has nothing to do with
@@ -63,7 +63,9 @@ final class QueueOrder {
 
     /** The neighbour has a message that could be passed, and so all before it. */
     void free(Link link, long seq, Message message) {
-        topics(message).filter(topic -> !isQueuedAfter(link, seq, topic)).forEach(topic -> batch.delete(key(link, topic)));
+        topics(message)
+                .filter(topic -> !isQueuedAfter(link, seq, topic))
+                .forEach(topic -> batch.delete(key(link, topic)));
     }
 
     private static boolean isOrdinary(Message message) {
@@ -79,7 +81,8 @@ final class QueueOrder {
                 LongStream.of(wave.origin()),
                 message.changes().stream()
                         .filter(change -> !change.tau.isOfSameTxn(wave)
-                                || (change.kind != State.CHANGE && !birth(change).isOfSameTxn(wave)))
+                                || (change.kind != State.CHANGE
+                                        && !birth(change).isOfSameTxn(wave)))
                         .mapToLong(this::statement));
     }
 

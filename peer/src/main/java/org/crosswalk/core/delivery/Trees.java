@@ -137,9 +137,7 @@ final class Trees {
         link.entryCount++;
         link.isChanged = true;
         Encoder record = writeCause(cause, new Encoder(body.length + 40));
-        batch.put(
-                entryKey(link, seq),
-                record.number(weight).flag(isRepair).bytes(body));
+        batch.put(entryKey(link, seq), record.number(weight).flag(isRepair).bytes(body));
         return enter(link, seq, cause, weight, isRepair);
     }
 

@@ -1,6 +1,7 @@
 package org.crosswalk.core.deposits;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +11,10 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The waves that a peer shows although they are stuck elsewhere. That decision cannot be computed again, since it depends on how and when
- * their parts came. So its neighbours keep the list too, and a peer that has lost its disk hides none of them again.
+ * their parts came. So the neighbours that a wave concerns keep the list too, and a peer that has lost its disk hides none of them again.
  *
  * <p>Nothing of this is synced or confirmed. A note leaves at once for the neighbour that was last heard from, and for the others with their
  * next frame.
@@ -23,7 +23,11 @@ public final class ShownWaves {
     /** What is owed to one neighbour, on this connection. */
     private static final class Owed {
         final List<Tau> notes = new ArrayList<>(0);
+        boolean isUrgent;
         Tau toldFirst = Tau.NEVER;
+
+        /** Counts the frames of all neighbours. */
+        long lastFrame;
         /** To one that recovers: from where on it has yet to be sent this peer's list, and its own. */
         Tau ofThisPeer = Tau.NONE;
 
@@ -39,7 +43,7 @@ public final class ShownWaves {
     /** By peer: its list has nothing before this. */
     private final Map<Integer, Tau> firsts = new HashMap<>();
 
-    private @Nullable Neighbour lastHeard;
+    private long frames;
 
     ShownWaves(int self, Batch batch, List<? extends Neighbour> neighbours) {
         this.self = self;
@@ -56,9 +60,16 @@ public final class ShownWaves {
         return wave.isAtLeast(first(self)) && batch.get(key(self, wave)) != null;
     }
 
-    public void add(Tau wave) {
+    /** The note goes to the neighbours that the wave's origin concerns, or to all if none of those is there. */
+    public void add(Tau wave, List<? extends Neighbour> concerned) {
         put(self, wave);
-        neighbours.stream().filter(Neighbour::isGreeted).forEach(each -> owed[each.index()].notes.add(wave));
+        List<Owed> keepers = (concerned.isEmpty() ? neighbours : concerned)
+                .stream()
+                        .filter(Neighbour::isGreeted)
+                        .map(each -> owed[each.index()])
+                        .toList();
+        keepers.forEach(to -> to.notes.add(wave));
+        keepers.stream().max(Comparator.comparingLong(to -> to.lastFrame)).ifPresent(to -> to.isUrgent = true);
     }
 
     /** Drops the first waves of this peer's list, as far as they are settled. */
@@ -69,7 +80,7 @@ public final class ShownWaves {
     }
 
     public void heard(Neighbour neighbour) {
-        lastHeard = neighbour;
+        owed[neighbour.index()].lastFrame = ++frames;
     }
 
     private Tau first(int peer) {
@@ -107,7 +118,7 @@ public final class ShownWaves {
         boolean hasEnded = false;
         for (Neighbour neighbour : neighbours) {
             Owed to = owed[neighbour.index()];
-            if (to.notes.size() >= (neighbour.equals(lastHeard) ? 1 : PAGE)) {
+            if (to.isUrgent || to.notes.size() >= PAGE) {
                 addNotes(neighbour);
             }
             if (neighbour.isGreeted() && owesLists(neighbour)) {
@@ -142,6 +153,7 @@ public final class ShownWaves {
             to.toldFirst = first(self);
             say(neighbour, self, to.toldFirst, to.notes);
             to.notes.clear();
+            to.isUrgent = false;
         }
     }
 

@@ -70,7 +70,7 @@ public final class FirstRead {
             awaited.remove(wave);
             doubtful.remove(wave);
             if (pages.isStuck(wave) && wave.origin() != layers.plan().self && !shown.has(wave)) {
-                shown.add(wave);
+                shown.add(wave, pages.concernedBy(wave.origin()));
             }
         }
         return writes;
