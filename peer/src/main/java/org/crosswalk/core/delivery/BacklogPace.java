@@ -3,6 +3,9 @@ package org.crosswalk.core.delivery;
 /**
  * How many changes of a backlog may be unanswered. Live edits queue behind those, on a poor line or at a slow peer further on. So it begins
  * small on each connection, grows while answers come soon, and shrinks when they do not.
+ *
+ * <p>They leave evenly over the time that an answer takes. Sent together they would travel together, and of all the peers on their way only
+ * one would be at work.
  */
 final class BacklogPace {
     private static final int FIRST = 200;
@@ -11,16 +14,22 @@ final class BacklogPace {
     /** How long an answer should take. On a way that is longer than this, it may take so much more than the quickest. */
     private static final long ANSWER_MS = 750, QUEUEING_MS = 300;
 
+    /** So much time's worth leaves in one frame. */
+    private static final long FRAME_MS = 30;
+
     /** When a message was sent, with which pace, and how much had then been queued on its link in all. */
     record Departure(long atMs, long changes, long queued) {}
 
     private long changes = FIRST;
     private long quickestMs = Long.MAX_VALUE;
     private long queued;
+    private long lastAnswerMs;
+    private double nextMs;
 
     void restart() {
         changes = FIRST;
         quickestMs = Long.MAX_VALUE;
+        lastAnswerMs = 0;
     }
 
     long changes(int most) {
@@ -33,13 +42,22 @@ final class BacklogPace {
         changes += 2L * weight;
     }
 
-    Departure depart(long nowMs) {
+    /** When the next message may go. */
+    long nextMs() {
+        return (long) nextMs / FRAME_MS * FRAME_MS;
+    }
+
+    /** They go a little faster than they are answered, so that it is still their number that holds them back. */
+    Departure depart(int weight, long nowMs) {
+        double share = Math.min(1, (double) weight / Math.max(1, changes));
+        nextMs = Math.max(nextMs, (double) (nowMs - FRAME_MS)) + 0.75 * share * Math.min(lastAnswerMs, ANSWER_MS);
         return new Departure(nowMs, changes, queued);
     }
 
     /** However late answers are, twice as much goes as is added meanwhile, so the backlog ends. */
     void answered(Departure departure, long nowMs) {
         long tookMs = nowMs - departure.atMs;
+        lastAnswerMs = tookMs;
         quickestMs = Math.min(quickestMs, tookMs);
         long inTime = departure.changes * Math.max(ANSWER_MS, quickestMs + QUEUEING_MS) / Math.max(1, tookMs);
         changes = Math.max(Math.min(inTime, 2 * departure.changes), LEAST + 2 * (queued - departure.queued));

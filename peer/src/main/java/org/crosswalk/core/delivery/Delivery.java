@@ -243,7 +243,7 @@ public final class Delivery {
         for (int i = 0; i < links.size(); i++) {
             Link link = links.get(i);
             if (link.isGreeted) {
-                writer.addMessages(link, nowMs);
+                wakeBy(writer.addMessages(link, nowMs));
             }
         }
         wakeBy(deposits.send());

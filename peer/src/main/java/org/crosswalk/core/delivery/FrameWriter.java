@@ -34,15 +34,16 @@ final class FrameWriter {
         withdrawals = delivery.withdrawals;
     }
 
-    void addMessages(Link link, long nowMs) {
+    /** Returns when to look again. */
+    long addMessages(Link link, long nowMs) {
         if (pages.owes(link) || !deposits.sendRefill(link) || withdrawals.holds(link)) {
-            return;
+            return Long.MAX_VALUE;
         }
         // Each move of the horizon lets one more window in. Else each would wait for history to be rewritten, only to
         // rewrite it again.
         link.leeway =
                 link.isBehind() && horizon.isUp() ? link.leeway + (horizon.hasMoved ? backlogWindow() + 1 : 0) : 0;
-        while (link.hasBacklog() && hasRoom(link)) {
+        while (link.hasBacklog() && nowMs >= mayGoAtMs(link)) {
             Entry entry = outboxes.entryAfter(link, link.window.sent());
             if (entry == null) {
                 link.window.skipTo(link.lastSeq);
@@ -53,6 +54,7 @@ final class FrameWriter {
         if (!link.isRecovering && !link.hasBacklog()) {
             link.presence.caughtUp(nowMs, link.window.untakenSinceMs());
         }
+        return link.hasBacklog() && nowMs < mayGoAtMs(link) ? mayGoAtMs(link) : Long.MAX_VALUE;
     }
 
     private int backlogWindow() {
@@ -60,12 +62,17 @@ final class FrameWriter {
     }
 
     /** A backlog enters through a window of unanswered changes. That cannot deadlock, since nobody waits for what is behind. */
-    private boolean hasRoom(Link link) {
-        return link.window.untakenBytes() < limits.untakenBytes()
-                && (!link.isBehind()
-                        || link.isRecovering
-                        || (!link.paced.isEmpty() && link.paced.getLast().seq() > link.window.sent())
-                        || link.window.unanswered() <= link.pace.changes(backlogWindow()) + link.leeway);
+    private long mayGoAtMs(Link link) {
+        if (link.window.untakenBytes() >= limits.untakenBytes()) {
+            return Long.MAX_VALUE;
+        } else if (!link.isBehind()
+                || link.isRecovering
+                || (!link.paced.isEmpty() && link.paced.getLast().seq() > link.window.sent())) {
+            return Long.MIN_VALUE;
+        } else if (link.window.unanswered() > link.pace.changes(2 * backlogWindow()) + link.leeway) {
+            return Long.MAX_VALUE;
+        }
+        return link.leeway > 0 || link.window.unanswered() == 0 ? Long.MIN_VALUE : link.pace.nextMs();
     }
 
     /** Returns whether it could go. */
@@ -90,7 +97,7 @@ final class FrameWriter {
         link.window.add(entry, body.length);
         link.unsent--;
         entry.body = null;
-        entry.departure = link.isBehind() ? link.pace.depart(nowMs) : null;
+        entry.departure = link.isBehind() ? link.pace.depart(entry.weight, nowMs) : null;
         return true;
     }
 
