@@ -17,7 +17,7 @@ final class BacklogPace {
     /** So much time's worth leaves in one frame. */
     private static final long FRAME_MS = 30;
 
-    /** When a message was sent, with which pace, and how much had then been queued on its link in all. */
+    /** When a message was sent, how many changes were unanswered with it, and how much had then been queued on its link in all. */
     record Departure(long atMs, long changes, long queued) {}
 
     private long changes = FIRST;
@@ -48,10 +48,10 @@ final class BacklogPace {
     }
 
     /** They go a little faster than they are answered, so that it is still their number that holds them back. */
-    Departure depart(int weight, long nowMs) {
+    Departure depart(int weight, int unanswered, long nowMs) {
         double share = Math.min(1, (double) weight / Math.max(1, changes));
         nextMs = Math.max(nextMs, (double) (nowMs - FRAME_MS)) + 0.75 * share * Math.min(lastAnswerMs, ANSWER_MS);
-        return new Departure(nowMs, changes, queued);
+        return new Departure(nowMs, unanswered, queued);
     }
 
     /** However late answers are, twice as much goes as is added meanwhile, so the backlog ends. */
@@ -60,6 +60,8 @@ final class BacklogPace {
         lastAnswerMs = tookMs;
         quickestMs = Math.min(quickestMs, tookMs);
         long inTime = departure.changes * Math.max(ANSWER_MS, quickestMs + QUEUEING_MS) / Math.max(1, tookMs);
-        changes = Math.max(Math.min(inTime, 2 * departure.changes), LEAST + 2 * (queued - departure.queued));
+        boolean isSoon = inTime >= departure.changes;
+        long wanted = isSoon ? Math.max(changes, Math.min(inTime, 2 * departure.changes)) : inTime;
+        changes = Math.max(wanted, LEAST + 2 * (queued - departure.queued));
     }
 }
