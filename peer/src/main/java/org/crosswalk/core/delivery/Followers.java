@@ -227,11 +227,11 @@ final class Followers {
         if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
             return Long.MAX_VALUE;
         }
-        if (follower.isGuest && !isAllSealed(page, follower)) {
-            return Long.MAX_VALUE;
-        }
         if (!isDue && !tellsNotices) {
             return nextNoticesMs;
+        }
+        if (follower.isGuest && !isAllSealed(page, follower)) {
+            return Long.MAX_VALUE;
         }
         if (!isDue) {
             nextNoticesMs = nowMs + NOTICES_EVERY_MS;

@@ -177,17 +177,26 @@ final class Page {
 
     /** For the writer, whose new version must be above all that its earlier lives may have used. */
     void publish(Tau wave, byte[] notices, long leastVersion) {
-        boolean wasStuck = versionOf(wave) != 0;
-        enter(new Entry(Math.max(version + 1, leastVersion), wave, notices));
-        if (wasStuck) {
-            long[] firstOpen = {version + 1};
-            batch.scan(log(), key(floor), (key, value) -> {
-                Entry entry = entry(key, value);
-                firstOpen[0] = entry.notices.length > 0 ? entry.version : firstOpen[0];
-                return entry.notices.length == 0;
-            });
-            raiseFloor(firstOpen[0]);
+        long old = versionOf(wave);
+        long next = Math.max(version + 1, leastVersion);
+        if (notices.length == 0 && old == firstOpen(floor)) {
+            // The floor alone closes it.
+            version = next;
+            raiseFloor(firstOpen(old + 1));
+        } else {
+            enter(new Entry(next, wave, notices));
+            raiseFloor(old == 0 ? floor : firstOpen(floor));
         }
+    }
+
+    private long firstOpen(long from) {
+        long[] found = {version + 1};
+        batch.scan(log(), key(from), (key, value) -> {
+            Entry entry = entry(key, value);
+            found[0] = entry.notices.length > 0 ? entry.version : found[0];
+            return entry.notices.length == 0;
+        });
+        return found[0];
     }
 
     /** Says the same of a stuck wave in other words, so the version stays. */
