@@ -227,11 +227,12 @@ final class Followers {
         if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
             return Long.MAX_VALUE;
         }
+        // A guest may hear nothing more, and would then ask for the seals of the notices that it has.
+        if (follower.isGuest && page.mayHaveUnsealed()) {
+            return Long.MAX_VALUE;
+        }
         if (!isDue && !tellsNotices) {
             return nextNoticesMs;
-        }
-        if (follower.isGuest && !isAllSealed(page, follower)) {
-            return Long.MAX_VALUE;
         }
         if (!isDue) {
             nextNoticesMs = nowMs + NOTICES_EVERY_MS;
@@ -239,11 +240,6 @@ final class Followers {
         boolean wasOwed = follower.mark.isBefore(follower.owed);
         write(page, follower);
         return wasOwed ? nowMs : Long.MAX_VALUE;
-    }
-
-    /** A guest may hear nothing more, and would then ask for the seals of the notices that it has. */
-    private static boolean isAllSealed(Page page, Follower guest) {
-        return page.after(guest.version, FEW_BYTES).entries().stream().allMatch(entry -> page.isSealed(entry.wave()));
     }
 
     private static Encoder begin(Page page, Follower follower) {

@@ -81,10 +81,16 @@ final class Page {
 
     private long offeredFloor;
 
-    /** How many waves have open notices, and a stamp before which none has. */
+    /** How many waves have open notices, and two stamps between which they all are. */
     private long stuck;
 
     private Tau firstStuck = Tau.NEVER;
+    private Tau lastStuck = Tau.NONE;
+
+    /** The wave that was last looked up or stored, and its version. Most are asked about several times in a row. */
+    private Tau lastWave = Tau.NONE;
+
+    private long lastVersion;
 
     Page(int origin, boolean isEnded, Batch batch, Observer observer) {
         this.origin = origin;
@@ -141,6 +147,10 @@ final class Page {
 
     boolean hasStuck() {
         return stuck > 0 && !isEnded;
+    }
+
+    boolean mayHaveUnsealed() {
+        return hasStuck() && !isSealed(lastStuck);
     }
 
     /** A transaction of an earlier release has no wave: it travels only in repairs. */
@@ -277,6 +287,8 @@ final class Page {
     }
 
     private void store(Tau wave, boolean wasStuck, long at) {
+        lastWave = wave;
+        lastVersion = at;
         if (at != 0) {
             batch.put(stuckKey(wave), new Encoder().number(at));
         } else if (wasStuck) {
@@ -291,14 +303,20 @@ final class Page {
             firstStuck = Tau.NEVER;
         } else if (isStuck) {
             firstStuck = Tau.min(firstStuck, wave);
+            lastStuck = Tau.max(lastStuck, wave);
         }
     }
 
     /** Of its open notices, or 0. */
     private long versionOf(Tau wave) {
-        return wave.isAtLeast(firstStuck) && batch.get(stuckKey(wave)) instanceof byte[] at
-                ? new Decoder(at).number()
-                : 0;
+        if (wave.isBefore(firstStuck) || wave.isAfter(lastStuck)) {
+            return 0;
+        }
+        if (!wave.equals(lastWave)) {
+            lastWave = wave;
+            lastVersion = batch.get(stuckKey(wave)) instanceof byte[] at ? new Decoder(at).number() : 0;
+        }
+        return lastVersion;
     }
 
     private void put(Entry entry) {
