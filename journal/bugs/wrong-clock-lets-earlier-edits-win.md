@@ -11,6 +11,15 @@ by up to 18 minutes, which keeps an old copy of a disk from using a stamp again.
 Keeping an offset from the time of day was not tried: a slow clock that is put right would then become a fast one.
 
 A peer cannot tell that from its own time of day being slow. The tester of records showed that a laptop which was a day behind, and only read, then pulled the campuses up to 18 minutes ahead for as long as it ran, with the same wrong winner.
-That takes less than the old bug does, so the change was taken out. **The bug is open.**
+That takes less than the old bug does, so the change was taken out.
 
-**Test.** `scenarios/5-a-clock-that-was-ahead-lets-no-earlier-edit-win.scenario`, a known gap.
+**Mended.** The harm of that try was the leap, and running at full speed. A clock that is over a minute ahead now runs at *half* the speed of the steady clock.
+A peer whose own time of day is slow therefore falls behind the others, and pulls nobody along. A lead also wears off, in twice its length.
+
+| question | answer |
+|---|---|
+| What of the time between two runs? | The time of day is stored beside such a clock. The difference counts, up to 30 days, since somebody may have set it |
+| What keeps an unnoticed old copy from a used stamp, without the leap? | The clock has run on for the copy too, and each run draws one of 400 microseconds to begin at. A known restore still leaps, by up to 270 s |
+| Why move the clock in every turn? | Once a second, a peer would add time from before it heard a later clock, and peers would drive each other on. It is written only with something else |
+
+**Test.** `scenarios/5-a-clock-that-was-ahead-lets-no-earlier-edit-win.scenario`.

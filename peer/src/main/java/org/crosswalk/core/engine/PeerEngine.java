@@ -260,6 +260,7 @@ public final class PeerEngine implements Engine {
     }
 
     private boolean begin(long timeMs, long wallMs) {
+        core.clock.beginTurn(timeMs, wallMs);
         core.delivery.begin(timeMs, wallMs);
         core.gate.beginTurn(timeMs, core.meta.isRecovering);
         if (!needsLife) {

@@ -18,10 +18,16 @@ public final class StampClock {
 
     private static final long FAR_AHEAD_MS = Duration.ofMinutes(1).toMillis();
 
+    /** Between two runs only the time of day tells what has passed, and it may have been set meanwhile. */
+    private static final long LONGEST_REST_MS = Duration.ofDays(30).toMillis();
+
     private final int self;
     private final Meta meta;
     private final boolean isRestored;
     private boolean hasDrawn;
+    private boolean hasTurned;
+    private boolean isFarAhead;
+    private long lastTurnMs;
 
     /** After the run has begun. */
     public StampClock(int self, Meta meta, boolean isRestored) {
@@ -58,16 +64,35 @@ public final class StampClock {
         if (isRestored) {
             return nextWith(earliest, USUAL_MICROS + (int) (meta.run % (REPAIR_MICRO - USUAL_MICROS)));
         }
-        return earliest % MICROS_OF_A_MS < USUAL_MICROS ? earliest : nextWith(earliest, 0);
+        // Far ahead, the time of day no longer keeps an unnoticed old copy of this disk from the stamps used since.
+        int first = isFarAhead ? 1 + (int) (meta.run % (USUAL_MICROS * 4 / 5)) : 0;
+        long micro = earliest % MICROS_OF_A_MS;
+        return micro >= first && micro < USUAL_MICROS ? earliest : nextWith(earliest, first);
     }
 
     public Tau forRepair(long wallMs) {
         return take(nextWith(earliest(wallMs), REPAIR_MICRO));
     }
 
-    /** A clock that is far ahead only counts, as it would on any copy of this disk. So each run first leaps by 1 to 270 seconds. */
+    /**
+     * Before a turn hears anything. A clock that is far ahead of the time of day runs on at half speed, as it does at all who have heard
+     * it. So the later of two edits still gets the later stamp, and the time of day catches up.
+     *
+     * @param nowMs a steady clock
+     */
+    public void beginTurn(long nowMs, long wallMs) {
+        long halfMs = hasTurned
+                ? nowMs / 2 - lastTurnMs / 2
+                : meta.wallMs == 0 ? 0 : Math.clamp(wallMs - meta.wallMs, 0, LONGEST_REST_MS) / 2;
+        isFarAhead = meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS);
+        meta.pass(isFarAhead ? halfMs * MICROS_OF_A_MS : 0, isFarAhead ? Math.max(0, wallMs) : 0);
+        hasTurned = true;
+        lastTurnMs = nowMs;
+    }
+
+    /** A clock that is far ahead goes on from where it was on the lost disk too. So a restored run first leaps by 1 to 270 seconds. */
     private long earliest(long wallMs) {
-        if (!hasDrawn && meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS)) {
+        if (isRestored && !hasDrawn && isFarAhead) {
             meta.clock += 1_000_000 + meta.run;
         }
         hasDrawn = true;

@@ -18,6 +18,9 @@ public final class Meta {
     public long serial;
     public long depositsKept;
     public long clock;
+    /** The time of day that goes with a clock which is far ahead of it, or else 0. */
+    public long wallMs;
+
     public Tau lastStamp = Tau.NONE;
     public Tau lastLogged = Tau.NONE;
     public long logged;
@@ -38,6 +41,8 @@ public final class Meta {
     public int migrations = Format.MIGRATIONS;
 
     private byte @Nullable [] written;
+    /** By how much time alone has moved the clock in this run. */
+    private long passedMicros;
 
     public Meta(Batch batch) {
         written = batch.get(Space.META.key());
@@ -62,7 +67,17 @@ public final class Meta {
             isRecovering = in.flag();
             isOffline = in.flag();
             migrations = in.hasMore() ? in.integer() : 0;
+            wallMs = in.hasMore() ? in.number() : 0;
+            written = encode(clock).toBytes();
         }
+    }
+
+    /** Moves the clock. That alone is no reason to write, since the next run can tell it from the time of day. */
+    public void pass(long micros, long nowWallMs) {
+        clock += micros;
+        passedMicros += micros;
+        written = (wallMs == 0) == (nowWallMs == 0) ? written : null;
+        wallMs = nowWallMs;
     }
 
     /** Grows with all that an old copy of the disk must not lack. */
@@ -71,12 +86,22 @@ public final class Meta {
     }
 
     public void save(Batch batch) {
-        byte[] now = new Encoder(128)
+        byte[] now = encode(clock - passedMicros).toBytes();
+        if (!Arrays.equals(now, written)) {
+            written = now;
+            batch.put(
+                    Space.META.key(),
+                    wallMs == 0 ? encode(clock) : encode(clock).number(wallMs));
+        }
+    }
+
+    private Encoder encode(long atClock) {
+        return new Encoder(128)
                 .number(life)
                 .number(run)
                 .number(serial)
                 .number(depositsKept)
-                .number(clock)
+                .number(atClock)
                 .tau(lastStamp)
                 .tau(lastLogged)
                 .number(logged)
@@ -89,11 +114,6 @@ public final class Meta {
                 .tau(repair)
                 .flag(isRecovering)
                 .flag(isOffline)
-                .number(migrations)
-                .toBytes();
-        if (!Arrays.equals(now, written)) {
-            written = now;
-            batch.put(Space.META.key(), now);
-        }
+                .number(migrations);
     }
 }
