@@ -49,6 +49,17 @@ class AddedByAnEditionTest {
     }
 
     @Test
+    void aRelaysNewFeederIsNotTakenForAnImpostor() {
+        Story story = new Story(SOUTH_NORTH, SOUTH_WEST)
+                .without("west")
+                .apply(SOUTH_NORTH, SOUTH_WEST, NORTH_SOUTH)
+                .put("north", "exam", "e1", "A")
+                .catchUp("west");
+
+        assertThat(story.exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
     void anEditionPutsNoClockAhead() {
         Story story = new Story(NORTH_SOUTH).put("north", "exam", "e1", "A").apply(NORTH_SOUTH, NORTH_WEST);
         assertThat(story.host("north").engine().clock())

@@ -100,6 +100,13 @@ final class Story implements Observer {
         return this;
     }
 
+    Story catchUp(String peer) {
+        uninformed.remove(peer);
+        host(peer).redefine(network);
+        host(peer).start();
+        return settle();
+    }
+
     /** For the next edition. */
     Story addLaptop(String name) {
         files.put("peers/" + name + "/schema.sql", files.get("peers/laptop/schema.sql"));

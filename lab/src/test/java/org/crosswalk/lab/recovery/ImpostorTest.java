@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South holds its own certificate, but runs another definition than north's, and says in its hello that it is the same. */
 class ImpostorTest {
@@ -38,8 +37,6 @@ class ImpostorTest {
             "mapping s: south.source(id: i) -> north.exam(id: i, campus: 'south', grade: i).";
     private static final String OTHERS = "mapping e: east.source(id: i) -> north.salary(id: i).";
 
-    private static final String UNKNOWN_FEEDS =
-            "a peer need not have the editions that do not concern it, so it does not know who feeds its neighbour";
     private static final String FEED = "mapping f: east.source(id: i) -> south.source(id: i).";
 
     /** Where a hello has the fingerprint of its sender's definition. */
@@ -116,7 +113,6 @@ class ImpostorTest {
     }
 
     @Test
-    @ExpectedToFail(UNKNOWN_FEEDS)
     void aTransactionInAnothersNameIsRefused() {
         requireRefused(FEED + AGREED.replace("south.source", "east.source"), "east");
     }
@@ -128,7 +124,6 @@ class ImpostorTest {
     }
 
     @Test
-    @ExpectedToFail(UNKNOWN_FEEDS)
     void aRowInTheNameOfAnOriginThatDoesNotFeedTheSenderIsDropped() {
         carry(southWithARowOfAFakeEast());
         assertThat(rows()).isZero();

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.network.Mapping;
@@ -79,5 +80,21 @@ final class FrameChecks {
         }
         require(change.body.cells().length <= change.landing(plan).width, "a row that is wider than its table");
         require(change.head == Plan.SCOUT || heads.fits(change), "a value that its mapping does not write");
+        origin(link, change.tau);
+        if (change.body.exists()) {
+            origin(link, change.body.root());
+        }
+        for (Cell first : change.body.cells()) {
+            for (Cell cell = first; cell != null; cell = cell.next()) {
+                origin(link, cell.author());
+            }
+        }
+    }
+
+    /** Ranks go by the author of a value, and accepted deletes by the origin of the transaction. */
+    private void origin(Link link, Tau stamp) {
+        require(
+                stamp.isNone() || plan.atlas.numbers.mayRelay(link.peer, stamp.origin(), plan.self),
+                "an edit of a peer that does not feed its sender");
     }
 }

@@ -47,9 +47,10 @@ public final class Numbers {
     private final Map<TableName, Integer> tableNumbers = new HashMap<>();
     /** By table, each column as it came. */
     private final Map<Integer, List<Table.Column>> firstColumns = new HashMap<>();
-    /** For each peer its neighbours in the order in which it met them, with the last edition that changed a mapping between the two. */
+    /** For each peer its neighbours in the order in which it met them, with the last edition that changed what can pass between the two. */
     private final Map<String, Map<String, Tau>> links = new HashMap<>();
 
+    private final Feeders feeders = new Feeders();
     private final Network first;
     private final Map<Integer, Table> asFirstNamed = new HashMap<>();
     private final List<Version> versions;
@@ -59,8 +60,13 @@ public final class Numbers {
         first = network.editions().getFirst();
         Versions history = new Versions();
         for (Network edition : network.editions()) {
+            int known = peers.size();
             numberPeersAndTables(edition);
-            history.follow(edition).forEach(ends -> noteLink(ends, edition.since()));
+            for (Versions.Ends ends : history.follow(edition)) {
+                noteLink(ends, edition.since());
+                feeders.connect(peer(ends.source()), peer(ends.target()), known)
+                        .forEach(relay -> noteLinksFrom(relay, edition.since()));
+            }
         }
         versions = history.all((peer, table) -> requireNonNull(table(table(peer, table))));
         for (Version version : versions) {
@@ -110,6 +116,22 @@ public final class Numbers {
             links.computeIfAbsent(ends.source(), _ -> new LinkedHashMap<>()).put(ends.target(), stamp);
             links.computeIfAbsent(ends.target(), _ -> new LinkedHashMap<>()).put(ends.source(), stamp);
         }
+    }
+
+    /** Its receivers would take the rows of an origin that they know, and that has not fed it so far, for a forgery. */
+    private void noteLinksFrom(int relay, Tau stamp) {
+        feeders.receiversOf(relay).stream()
+                .map(this::name)
+                .filter(receiver -> !withoutAddress.contains(receiver) && !isLaptop(name(relay)))
+                .forEach(receiver -> noteLink(new Versions.Ends(name(relay), receiver), stamp));
+    }
+
+    /**
+     * Whether a neighbour may send in an origin's name: mappings have led from that origin to it, or an edition that the receiver lacks
+     * has added the origin. A peer without an address believes its neighbours, and so needs no edition on this account.
+     */
+    public boolean mayRelay(int sender, int origin, int receiver) {
+        return origin >= peers.size() || feeders.feeds(origin, sender) || withoutAddress.contains(name(receiver));
     }
 
     /** By number. */
