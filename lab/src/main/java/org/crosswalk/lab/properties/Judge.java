@@ -126,8 +126,9 @@ final class Judge {
         Value value = turn.after().value(cell);
         Set<Value> offered = turn.implied().values(cell);
         boolean isId = cell.column() == cell.row().table().columns().size();
-        boolean isLoserShown =
-                move.takesAway() && before.own.contains(move.row()) && before.shown.containsEntry(cell, value);
+        boolean isLoserShown = move.takesAway()
+                && (before.own.contains(move.row()) || !ended().isEmpty())
+                && before.shown.containsEntry(cell, value);
         boolean mayStay = turn.keeps(cell)
                 && (hasSameOffers(cell) || after.own.contains(cell.row()) || after.corrected.contains(cell));
         requireOf(
@@ -164,7 +165,11 @@ final class Judge {
         Value value = turn.after().value(cell);
         boolean isRepeated = (move.cells().containsValue(value) || turn.restatesAResult())
                 && turn.implied().values(cell).contains(value);
-        if (isRepeated || mayPassUnseen(cell) || (!value.isReal() && accepts(cell.row()))) {
+        if (isRepeated
+                || losesItsWinner(cell)
+                || mergesAgain(cell)
+                || mayPassUnseen(cell)
+                || (!value.isReal() && accepts(cell.row()))) {
             return;
         }
         requireOf(cell, !hasSameOffers(cell), "an edit changes only what it implies");
@@ -177,6 +182,32 @@ final class Judge {
                 turn.newOffers(cell).stream().anyMatch(offer -> offer.value().equals(value));
         boolean isAccepted = move.takesAway() && accepts(cell.row());
         requireOf(cell, isAccepted || (isReplaced && move.kind() != Move.Kind.DELETE), "an entered value stays");
+    }
+
+    /** The entered rows that the move ends: by name, by a cascade, or because their peer accepts it. */
+    private Set<RowName> ended() {
+        return Sets.difference(before.own, after.own);
+    }
+
+    /** "If the winner is deleted, the loser shows", also where it had come with a child that its peer has hidden since. */
+    private boolean losesItsWinner(RowName.Cell cell) {
+        Value was = turn.before().value(cell);
+        Value value = turn.after().value(cell);
+        return was.isReal()
+                && before.typed.entries().stream()
+                        .anyMatch(typed -> ended().contains(typed.getKey().row())
+                                && typed.getValue().equals(was))
+                && (value.isReal() ? before.typed.containsEntry(cell, value) : before.shown.containsEntry(cell, value));
+    }
+
+    /** A later insert has brought back a hidden row, and "a real value beats a NULL" in the own row under its key. A new key is an insert too. */
+    private boolean mergesAgain(RowName.Cell cell) {
+        return move.inserts()
+                && before.hidden.contains(cell.row())
+                && before.own.contains(cell.row())
+                && !before.standing.contains(cell)
+                && !turn.before().value(cell).isReal()
+                && turn.implied().values(cell).contains(turn.after().value(cell));
     }
 
     /** A correction travels on through a relay that hides its row, or out of a filter, where no query finds it. */

@@ -18,6 +18,10 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         return row.equals(cell.row()) && cells.containsKey(cell.column());
     }
 
+    boolean inserts() {
+        return kind == Kind.INSERT || cells.containsKey(row.table().columns().size());
+    }
+
     boolean clears() {
         return kind == Kind.UPDATE && cells.containsValue(Value.NULL);
     }
