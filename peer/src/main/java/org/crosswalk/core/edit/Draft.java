@@ -27,6 +27,9 @@ final class Draft {
     /** The values that an upsert has only repeated. They count as typed if the row meets another, or parts from one. */
     final BitSet repeated = new BitSet();
 
+    /** The references that only follow their parent to another id, while its name stays. */
+    final BitSet respelled = new BitSet();
+
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** How the children that its delete has acted on had spelled it. */
     final Set<Value> released = new HashSet<>();
@@ -36,6 +39,9 @@ final class Draft {
     Map<Integer, Value> seen = Map.of();
 
     boolean isDeleted;
+    /** So many rows had been looked at when it was deleted. */
+    int deletedAfter;
+
     boolean isDeletedByAction;
     boolean isFilled;
 

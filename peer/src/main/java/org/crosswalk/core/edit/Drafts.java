@@ -45,6 +45,10 @@ final class Drafts {
         return List.copyOf(drafts);
     }
 
+    int size() {
+        return drafts.size();
+    }
+
     /** The row with this key that a cascade has deleted, or null. */
     @Nullable
     Draft deletedByAction(Columns key, List<Value> values) {

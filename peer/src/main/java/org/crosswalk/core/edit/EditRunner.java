@@ -238,6 +238,7 @@ public final class EditRunner {
                 fills.put(draft.spelled[column], value);
             } else {
                 draft.typed.set(column);
+                draft.respelled.clear(column);
                 draft.spelled[column] = value;
             }
         });
@@ -269,6 +270,7 @@ public final class EditRunner {
             permission.toWriteAllOf(parent.rel, old);
         }
         parent.isDeleted = values == null;
+        parent.deletedAfter = drafts.size();
         drafts.set(parent, values == null ? old : values);
         for (Reference reference : constraints.of(parent.rel).children()) {
             for (Draft child : drafts.find(
@@ -323,7 +325,12 @@ public final class EditRunner {
                 child.isDeletedByAction = true;
                 change(child, null);
             } else {
+                boolean isSameChoice = action == Table.Action.CASCADE
+                        && parent.rel.naming() != null
+                        && reference.parent().access().isKey()
+                        && (!child.typed.get(columns[0]) || child.respelled.get(columns[0]));
                 update(child, declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)));
+                child.respelled.set(columns[0], isSameChoice);
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
             }
         }

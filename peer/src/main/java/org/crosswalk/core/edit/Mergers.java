@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
@@ -60,13 +61,36 @@ final class Mergers {
                 .toList();
     }
 
-    private Stream<Image> rowsLike(Access access, Value[] row) {
+    /** The rows that the transaction enters, and then deletes under a key that turns out to be theirs. */
+    List<Draft> deletedUnderAnotherKey(List<Draft> drafts) {
+        Map<Object, Integer> deletes = new HashMap<>();
+        for (Draft gone : named.isEmpty() ? List.<Draft>of() : drafts) {
+            if (gone.isDeleted && gone.rel.naming() == null) {
+                keysLike(gone).forEach(key -> deletes.merge(key, gone.deletedAfter, Math::max));
+            }
+        }
+        return IntStream.range(0, deletes.isEmpty() ? 0 : drafts.size())
+                .filter(i -> drafts.get(i).base == null
+                        && keysLike(drafts.get(i)).anyMatch(key -> i < deletes.getOrDefault(key, 0)))
+                .mapToObj(drafts::get)
+                .toList();
+    }
+
+    private Stream<Object> keysLike(Draft draft) {
+        return valuesLike(draft.rel.byKey, draft.values).stream().map(key -> List.of(draft.rel, key));
+    }
+
+    private List<List<Value>> valuesLike(Access access, Value[] row) {
         List<List<Value>> choices = Arrays.stream(access.columns())
                 .mapToObj(column -> plan.parentWithId(access.rel(), column) instanceof Rel parent
                         ? idsLike(new Id(parent, row[column]))
                         : List.of(row[column]))
                 .toList();
-        return Lists.cartesianProduct(choices).stream()
+        return Lists.cartesianProduct(choices);
+    }
+
+    private Stream<Image> rowsLike(Access access, Value[] row) {
+        return valuesLike(access, row).stream()
                 .flatMap(values -> Stream.concat(
                         shown.find(access, values).stream()
                                 .filter(found -> found.at(access.columns()).equals(values)),

@@ -62,6 +62,7 @@ final class OwnEvents {
 
     void log(List<Draft> drafts) {
         Mergers mergers = new Mergers(plan, shown, drafts);
+        mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
         for (Draft draft : drafts) {
             List<Image> met = mergers.of(draft);
             met.forEach(row -> permission.toWriteAllOf(draft.rel, row.values()));
@@ -137,7 +138,14 @@ final class OwnEvents {
         Image.Piece own = base.own();
         Cell[] cells = new Cell[draft.rel.width];
         for (int c = 0; c < cells.length; c++) {
-            if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
+            if (draft.respelled.get(c)
+                    && met.isEmpty()
+                    && draft.rel.keyPlace[c] < 0
+                    && own != null
+                    && base.winner(c).route().size() == 1) {
+                Cell old = base.winner(c);
+                cells[c] = cell(draft.spelled[c], old.verb(), old.age(), draft.rel.place(c), old.saw());
+            } else if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
                 Tau saw = sawInUpdate(draft, base, met, c);
                 cells[c] = cell(
                         draft.spelled[c],
@@ -325,7 +333,18 @@ final class OwnEvents {
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.life().isLive() && !staysNamed) {
                 erase(draft.rel, part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
+                hideAgain(draft.rel, part);
             }
+        }
+    }
+
+    /** The later values of a row that was hidden before have shown in this one, and so go with it. */
+    private void hideAgain(Rel rel, Image.Piece part) {
+        if (part.life().patches().stream()
+                .anyMatch(
+                        patch -> patch.birth().isNone() && !Plan.valuesOf(patch).isEmpty())) {
+            hiddenRow(rel, part.key())
+                    .forEach(hidden -> erase(rel, hidden.parts().getFirst(), Tau.NONE));
         }
     }
 

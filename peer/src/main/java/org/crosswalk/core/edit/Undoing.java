@@ -2,6 +2,7 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -89,9 +90,7 @@ public final class Undoing {
                     State.UNDO,
                     new Claim(Tau.NONE, null, List.of(), target, 0, 0, Tau.NONE, new Cell[0]),
                     change.edit));
-            for (Mark mark : change.kind == State.EDIT
-                    ? item(change).stateAt(target.previous()).marks()
-                    : List.<Mark>of()) {
+            for (Mark mark : change.kind == State.EDIT ? restored(change) : List.<Mark>of()) {
                 if (change.body.cell(mark.column()) != null
                         && !item(change).state().marks().contains(mark)) {
                     changes.add(Change.own(
@@ -105,6 +104,29 @@ public final class Undoing {
             }
         }
         return List.copyOf(changes);
+    }
+
+    /** The own values from before an update. An inserted one that names a copy comes back as an update, so that the copy knows it has moved. */
+    private List<Mark> restored(Change update) {
+        State before = item(update).stateAt(target.previous());
+        Tau birth = update.body.birth();
+        List<Mark> marks = new ArrayList<>(before.marks());
+        for (Statement insert :
+                before.live(update.rel) instanceof Life life ? life.statements() : List.<Statement>of()) {
+            for (int column : update.rel.namesCopies.stream().toArray()) {
+                if (insert.isOwn()
+                        && insert.claim().birth().equals(birth)
+                        && insert.claim().cell(column) instanceof Cell cell
+                        && cell.kind() == Cell.Kind.ENTERED
+                        && cell.value().isReal()
+                        && marks.stream()
+                                .noneMatch(mark ->
+                                        mark.column() == column && mark.birth().equals(birth))) {
+                    marks.add(new Mark(birth, column, cell.asUpdate()));
+                }
+            }
+        }
+        return marks;
     }
 
     private Row item(Change change) {

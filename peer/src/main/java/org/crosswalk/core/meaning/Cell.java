@@ -93,6 +93,10 @@ public record Cell(
         return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
     }
 
+    public Cell asUpdate() {
+        return new Cell(value, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
+    }
+
     Cell withValue(Value same) {
         return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, next);
     }

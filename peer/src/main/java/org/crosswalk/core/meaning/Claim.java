@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
@@ -173,6 +174,15 @@ public record Claim(
         return change.is(OF_PATCH)
                 ? patch(change.birth, change.flags & ~OF_PATCH, next)
                 : (change.exists() ? change : this).withCells(next);
+    }
+
+    /** A patch of its values in some columns that are later than this time. */
+    Claim after(Tau time, IntPredicate columns) {
+        Cell[] later = new Cell[cells.length];
+        for (int c = 0; c < later.length; c++) {
+            later[c] = cells[c] != null && cells[c].age().isAfter(time) && columns.test(c) ? cells[c] : null;
+        }
+        return patch(Tau.NONE, 0, later);
     }
 
     Claim withCells(Cell[] others) {

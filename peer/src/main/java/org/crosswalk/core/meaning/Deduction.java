@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
@@ -131,7 +132,10 @@ final class Deduction {
      * Each row once for each way in which its supports spell it, with that support first. So when a key makes two placeholders one,
      * no match is lost, and with it the reason why they are.
      */
-    static List<Image> asSpelled(List<Image> rows, Tables tables) {
+    static List<Image> asSpelled(Rule rule, List<Image> rows, Tables tables) {
+        if (!rule.deduces && !isAnyMergedByAKey(rows)) {
+            return rows;
+        }
         List<Image> all = new ArrayList<>(rows.size());
         for (Image row : rows) {
             Set<List<Value>> seen = row.witnesses().size() == 1
@@ -151,6 +155,18 @@ final class Deduction {
             }
         }
         return all;
+    }
+
+    private static boolean isAnyMergedByAKey(List<Image> rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            if (rows.get(i).parts().size() > 1
+                    && rows.get(i).witnesses().stream()
+                            .flatMap(one -> one.part().key().stream())
+                            .anyMatch(Unknown::isNameless)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static Image asSpelled(Image row, Image.Witness witness, Tables tables) {

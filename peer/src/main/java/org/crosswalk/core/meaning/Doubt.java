@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an equality from supporting itself through the rows that it merges. When a placeholder loses one of the reasons why it stands for
- * a value, it stands for nothing for some rounds. All that rested on the equality goes in that time, so the reasons that are left are true.
+ * a value, it stands for nothing until they have been the same for some rounds. All that rested on the equality goes in that time, so the reasons that are left are true.
  *
- * @param seen a hash of the age of its oldest reason in this transaction, or 0. It tells of one that comes and goes within it
+ * @param seen a hash of the age of its oldest reason in this transaction, or 0. It tells of one that comes and goes within it. Once in doubt: a hash of all its reasons
  * @param until the round in which it counts again, or 0 if it has not been doubted in this transaction
  */
 record Doubt(int seen, int until) {
@@ -27,7 +27,10 @@ record Doubt(int seen, int until) {
     /** {@code before} is the binding as the last transaction left it. */
     Doubt next(State before, State now, int round) {
         List<Cell> reasons = reasons(now);
-        if (until != 0 || reasons.isEmpty() || (seen == 0 && reasons.equals(reasons(before)))) {
+        if (until != 0) {
+            int all = reasons.hashCode() & SEEN_MASK;
+            return round > until || all == seen ? this : new Doubt(all, round + ROUNDS);
+        } else if (seen == 0 && (reasons.isEmpty() || reasons.equals(reasons(before)))) {
             return this;
         }
         int oldest = (int) (reasons.stream()
@@ -38,7 +41,7 @@ record Doubt(int seen, int until) {
                 | 1;
         boolean hasLost = (seen != 0 && seen != oldest)
                 || before.inputs.stream().anyMatch(was -> isWeakened(was, now.statementOf(was.source())));
-        return new Doubt(oldest, hasLost ? round + ROUNDS : 0);
+        return hasLost ? new Doubt(reasons.hashCode() & SEEN_MASK, round + ROUNDS) : new Doubt(oldest, 0);
     }
 
     private static List<Cell> reasons(State binding) {

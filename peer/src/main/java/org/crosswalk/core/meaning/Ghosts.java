@@ -35,7 +35,9 @@ final class Ghosts {
                 .map(List::getFirst)
                 .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
         Image asThen = then.resolved(
-                life.isDeleted && then.current(ghost) instanceof Image last ? ghost.withEntriesOf(last) : ghost);
+                life.isDeleted && tables.before(life.deletedAt).current(ghost) instanceof Image last
+                        ? ghost.withEntriesOf(last)
+                        : ghost);
         boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
         List<Join> joins = new ArrayList<>(speaker.rules.joins(asThen, isLocal, then));
         speaker.rules.joinsOfGhosts(rel, isLocal).stream()

@@ -106,6 +106,21 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return new Image(rel, parts, witnesses, mixed, winners);
     }
 
+    /** With a reference as the later row has it, if that has only followed its parent to another id. */
+    Image asRespelledIn(@Nullable Image later, int column) {
+        for (Cell cell : later == null ? List.<Cell>of() : later.cells.get(column)) {
+            if (cell.age().equals(winner(column).age())
+                    && cell.route().equals(winner(column).route())) {
+                List<List<Cell>> mixed = new ArrayList<>(cells);
+                mixed.set(column, List.of(cell));
+                Value[] winners = values.clone();
+                winners[column] = cell.value();
+                return new Image(rel, parts, witnesses, mixed, winners);
+            }
+        }
+        return this;
+    }
+
     /** With its own corrections and NULLs, and the other values that it had at an earlier moment. */
     Image withEntriesOf(Image earlier) {
         List<List<Cell>> mixed = new ArrayList<>(cells);

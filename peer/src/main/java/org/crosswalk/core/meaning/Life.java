@@ -31,6 +31,8 @@ public final class Life {
     List<Mark> marks = List.of();
     /** It was deleted here, as opposed to having lost its support. */
     boolean isDeleted;
+    /** When that was. It has left again since, if an insert that had brought it back was undone. */
+    Tau deletedAt = NOW;
     /** A ghost that neighbours still claim. */
     boolean isHidden;
     /** It was deleted at its origin. */
@@ -89,6 +91,21 @@ public final class Life {
         return false;
     }
 
+    /** A ghost that has only the values which its supports have brought after this time, but for its name. Null if there are none. */
+    @Nullable
+    Life asHeardAfter(Tau time, Rel rel) {
+        Life heard = new Life();
+        heard.birth = birth;
+        heard.since = since;
+        heard.left = left;
+        heard.statements = statements;
+        heard.patches = statements.stream()
+                .map(statement -> statement.claim().after(time, column -> !rel.isName(column)))
+                .filter(patch -> Arrays.stream(patch.cells()).anyMatch(Objects::nonNull))
+                .toList();
+        return heard.patches.isEmpty() ? null : heard;
+    }
+
     /** Whether no rule can tell the two apart. */
     boolean looksLike(Life other, Rel rel, boolean[] isRead) {
         if (!birth.equals(other.birth)
@@ -97,6 +114,7 @@ public final class Life {
                 || !arrivals.equals(other.arrivals)
                 || !departures.equals(other.departures)
                 || isDeleted != other.isDeleted
+                || !deletedAt.equals(other.deletedAt)
                 || isDead != other.isDead
                 || isHidden != other.isHidden
                 || (rel.naming == null

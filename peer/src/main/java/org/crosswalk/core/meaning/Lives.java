@@ -1,7 +1,6 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -69,7 +68,7 @@ final class Lives {
     }
 
     /**
-     * A row that was deleted at its origin comes back only with its first birth, and a mention does not keep it. One that an edition
+     * A row that was deleted at its origin comes back only with its first birth or an own one, and a mention does not keep it. One that an edition
      * gives in another way is the same row, whatever its birth.
      */
     private boolean goesOn(Life old, Stamps supported) {
@@ -78,7 +77,13 @@ final class Lives {
         }
         return old.births.any(birth -> supported.has(birth)
                 && (birth.equals(old.birth)
+                        || isOwn(birth)
                         || (!old.isDead && !(state.buried.has(old.birth) && isOnlyMentioned(birth)))));
+    }
+
+    private boolean isOwn(Tau birth) {
+        return inputs.stream()
+                .anyMatch(input -> input.isOwn() && input.claim().birth().equals(birth) && counts(input, birth));
     }
 
     private boolean isOnlyMentioned(Tau birth) {
@@ -172,13 +177,7 @@ final class Lives {
 
     /** That counts if the key is in use again. */
     private Claim saidAfterItsDelete(Statement hidden) {
-        Tau until = erasedUntil(hidden.births().last(), Erasure.ROW);
-        return Claim.patch(
-                Tau.NONE,
-                0,
-                Arrays.stream(hidden.claim().cells())
-                        .map(cell -> cell != null && cell.age().isAfter(until) ? cell : null)
-                        .toArray(Cell[]::new));
+        return hidden.claim().after(erasedUntil(hidden.births().last(), Erasure.ROW), _ -> true);
     }
 
     /** Every copy of such a row is made from this one, so its end is as good as a delete at its origin. */
@@ -222,6 +221,14 @@ final class Lives {
                 && !isRekeyed;
         ghost.isDeleted = !state.erasures.isEmpty()
                 && ghost.statements.stream().noneMatch(one -> one.births().any(birth -> counts(one, birth)));
+        ghost.deletedAt = !ghost.isDeleted
+                ? Life.NOW
+                : state.erasures.stream()
+                        .filter(erasure -> erasure.column() == Erasure.ROW && old.births.has(erasure.birth()))
+                        .map(Erasure::stamp)
+                        .filter(ghost.left::isAtLeast)
+                        .max(Tau::compareTo)
+                        .orElse(ghost.left);
         attachEdits(ghost);
         new Seniority(state, rel).order(ghost, old.statements);
         return ghost;

@@ -21,7 +21,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
                 new Image[join.rule.body.size()],
                 new Value[join.rule.mapping.variables().size()],
                 false);
-        for (Image row : join.rule.deduces ? Deduction.asSpelled(List.of(driver), tables) : List.of(driver)) {
+        for (Image row : Deduction.asSpelled(join.rule, List.of(driver), tables)) {
             if (empty.with(join.start, row) instanceof Match start) {
                 start.complete(0, tables, spare, found);
             }
@@ -91,8 +91,7 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     }
 
     private List<Image> find(Join.Step step, List<Value> values, Tables tables) {
-        List<Image> live = tables.find(step.access(), values);
-        live = join.rule.deduces ? Deduction.asSpelled(live, tables) : live;
+        List<Image> live = Deduction.asSpelled(join.rule, tables.find(step.access(), values), tables);
         boolean isMissing = join.lingers[step.atom()]
                 && (step.access().isKey()
                         ? live.isEmpty()

@@ -51,7 +51,8 @@ final class Matches {
                     && !now.hasParent(row, reference)
                     && now.before(changed).row(rel, key, true) instanceof Image earlier
                     && !earlier.at(columns).equals(row.at(columns))) {
-                return now.resolved(row.withCellsOf(earlier, columns));
+                return now.resolved(
+                        row.withCellsOf(earlier.asRespelledIn(now.row(rel, key, true), columns[0]), columns));
             }
         }
         return null;

@@ -74,7 +74,9 @@ final class Merge {
             } else if (witness.statement().isOwn()
                     && said.kind() == Cell.Kind.ENTERED
                     && witness.claim().homes().isEmpty()) {
-                typed.add(said);
+                if (!isRestated(witness, column, said)) {
+                    typed.add(said);
+                }
             } else {
                 hear(rel, said, cells);
             }
@@ -118,6 +120,17 @@ final class Merge {
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
+    /** A mark of an inserted value's own age stands in its place: a reference whose parent has a new id, or a value that an undo restores. */
+    private static boolean isRestated(Image.Witness own, int column, Cell said) {
+        List<Mark> marks = own.part().life().marks;
+        for (int i = 0; i < marks.size(); i++) {
+            if (marks.get(i).column() == column && marks.get(i).cell().age().equals(said.age())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static void hear(Rel rel, @Nullable Cell chain, List<Cell> cells) {
         for (Cell cell = chain; cell != null; cell = cell.next()) {
             Cell alone = cell.before(null);
@@ -151,9 +164,9 @@ final class Merge {
         List<Cell> results = List.of();
         for (Cell cell : cells) {
             if (cell.needs().size() > 1
-                    && !cell.route().isCopy
                     && cells.stream()
                             .anyMatch(operand -> cell.needs().hasAll(operand.causes())
+                                    && (!cell.route().isCopy || cell.value().equals(operand.value()))
                                     && cell.age().isAfter(operand.age())
                                     && cell.route().hasReadBeside(operand.route()))) {
                 results = State.plus(results, cell);

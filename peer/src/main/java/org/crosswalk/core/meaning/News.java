@@ -175,7 +175,8 @@ final class News {
                     cell != null;
                     cell = cell.next()) {
                 if (translation.stands(cell, formula)
-                        && !(translation.isClearedSince(formula, cell) && !speaker.saidLast(given))) {
+                        ? speaker.saidLast(given) || !translation.isClearedSince(formula, cell)
+                        : isReturn && speaker.saidLast(given) && translation.cannotReplace(cell, formula)) {
                     standing = standing.isEmpty() ? new LinkedHashMap<>(2) : standing;
                     standing.merge(
                             address,

@@ -39,6 +39,9 @@ public final class Rel {
     public final boolean[] mayBeUnknown;
 
     public final boolean[] isReference;
+    /** The columns from which a mapping makes the key, or the name, of a copy. */
+    public final BitSet namesCopies = new BitSet();
+
     public final List<Access> accesses = new ArrayList<>();
     public final Access byKey;
     /** The rows that have moved, or have something to leave to one that has. */

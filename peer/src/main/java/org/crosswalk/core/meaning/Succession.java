@@ -46,6 +46,18 @@ final class Succession {
         }
     }
 
+    /** What mappings have said since of a row that was deleted here counts in the row that has its name now. */
+    void addWhatHiddenRowsHear(List<Image.Piece> parts, List<Image.Piece> ghosts) {
+        Tau since = parts.getFirst().life().since;
+        for (Image.Piece ghost : ghosts) {
+            if (ghost.life().isHidden
+                    && !Tables.contains(parts, ghost)
+                    && ghost.life().asHeardAfter(Tau.max(since, ghost.life().left), rel) instanceof Life heard) {
+                parts.add(new Image.Piece(ghost.key(), heard));
+            }
+        }
+    }
+
     /** When a row last left another key before it came to this one. That is earlier if it was renamed between two visits. */
     private Tau lastLeft(Image.Piece moved, Tau came) {
         Tau last = Tau.NONE;

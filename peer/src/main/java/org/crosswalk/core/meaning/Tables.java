@@ -116,8 +116,10 @@ public final class Tables {
             parts.sort(Comparator.comparing(part -> part.life().since));
         }
         int stating = parts.size();
-        new Succession(world, rel)
-                .addEarlierParts(parts, rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : ghosts);
+        Succession succession = new Succession(world, rel);
+        List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
+        succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
+        succession.addWhatHiddenRowsHear(parts, named);
         return merged(rel, parts, stating);
     }
 

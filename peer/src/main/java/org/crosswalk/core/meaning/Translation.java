@@ -8,6 +8,8 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +109,18 @@ final class Translation {
         return causes.hasAll(sent.causes());
     }
 
+    /** Whether a correction's author has entered another since, of which nothing comes for want of a further operand. */
+    boolean cannotReplace(Cell sent, Target.Formula formula) {
+        if (formula.owners().size() < 2 || !sent.isCorrection()) {
+            return false;
+        }
+        Result now = of(formula, Map.of());
+        return now.cell.kind() == Cell.Kind.NULL
+                && isEntered(now.cause)
+                && now.cause.age().isAfter(sent.age())
+                && sent.route().covers(now.cause.route());
+    }
+
     /** For a ghost: a tombstone for each correction that it passed on while it was there, and that has been undone since. */
     List<Cell> undoneSince(Target.Formula formula) {
         List<Cell> tombstones = new ArrayList<>();
@@ -156,7 +170,7 @@ final class Translation {
                                                                                 .size()
                                                                         > 1))));
         Cell cause = result.cell;
-        boolean isEcho = result.isEcho;
+        boolean isEcho = result.isEcho || (isReturn && restsOnItsResult(formula));
         Route route = extend(cause.route(), isGathered).plus(place);
         Map<Spot, Cell> instead = losers.isEmpty()
                         && derivation.row(from.atom()).parts().size() > 1
@@ -202,6 +216,20 @@ final class Translation {
                 result.isOnlyStated);
     }
 
+    /** Its variable stands twice in the anchor, and the other cell has its value from the target column. */
+    private boolean restsOnItsResult(Target.Formula formula) {
+        for (Term term : rule.terms[target.anchor]) {
+            Spot other = new Spot(target.anchor, term.column());
+            if (term.value() instanceof Variable
+                    && term.value().equals(formula.term())
+                    && !formula.operands().contains(other)
+                    && derivation.read(other).getFirst().route().visited(formula.place(), false)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static Cell.Kind kind(Value value, Cell cause) {
         if (value instanceof Value.Null) {
             return Cell.Kind.NULL;
@@ -230,7 +258,7 @@ final class Translation {
         return (isHomes || speaker.plan.atlas.carries(rule.place(from), target.table))
                 && derivation.read(other).stream()
                         .anyMatch(cell -> cell.route().visited(place, true)
-                                && (isHomes || !cell.route().isCopy)
+                                && (isHomes || (!cell.route().isCopy && cell.kind() != Cell.Kind.NULL))
                                 && (isHomes
                                         || cell.age()
                                                 .isAtLeast(derivation

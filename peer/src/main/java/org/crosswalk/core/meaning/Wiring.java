@@ -156,6 +156,11 @@ final class Wiring {
     private void noteTarget(Target target) {
         tablesOfHeads.put(target.id, target.table);
         peersOfTables.put(target.table, target.peer);
+        for (int column : target.canMove ? target.identity : List.<Integer>of()) {
+            target.formulas[column]
+                    .reads()
+                    .forEach(spot -> rel(target.rule, spot.atom()).namesCopies.set(spot.column()));
+        }
         if (!atlas.recursion.deduces(target.id)) {
             Rel anchor = rel(target.rule, target.anchor);
             anchor.targets = plus(anchor.targets, target.table);
