@@ -19,7 +19,7 @@ A peer whose own time of day is slow therefore falls behind the others, and pull
 | question | answer |
 |---|---|
 | What of the time between two runs? | The time of day is stored beside such a clock. The difference counts, up to 30 days, since somebody may have set it |
-| What keeps an unnoticed old copy from a used stamp, without the leap? | The clock has run on for the copy too, and each run draws one of 400 microseconds to begin at. A known restore still leaps, by up to 270 s |
+| What keeps an unnoticed old copy from a used stamp, without the long leap? | The clock has run on for the copy too, and each run leaps by up to 270 ms and draws one of 400 microseconds to begin at. A known restore still leaps, by up to 270 s |
 | Why move the clock in every turn? | Once a second, a peer would add time from before it heard a later clock, and peers would drive each other on. It is written only with something else |
 
 **Test.** `scenarios/5-a-clock-that-was-ahead-lets-no-earlier-edit-win.scenario`.

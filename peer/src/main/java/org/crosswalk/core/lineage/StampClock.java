@@ -84,19 +84,24 @@ public final class StampClock {
         long halfMs = hasTurned
                 ? nowMs / 2 - lastTurnMs / 2
                 : meta.wallMs == 0 ? 0 : Math.clamp(wallMs - meta.wallMs, 0, LONGEST_REST_MS) / 2;
-        isFarAhead = meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS);
+        compareWith(wallMs);
         meta.pass(isFarAhead ? halfMs * MICROS_OF_A_MS : 0, isFarAhead ? Math.max(0, wallMs) : 0);
         hasTurned = true;
         lastTurnMs = nowMs;
     }
 
-    /** A clock that is far ahead goes on from where it was on the lost disk too. So a restored run first leaps by 1 to 270 seconds. */
+    /** A clock that is far ahead goes on from where it was on the lost disk too. So a run first leaps by up to 270 ms, and a restored one by up to 270 s. */
     private long earliest(long wallMs) {
-        if (isRestored && !hasDrawn && isFarAhead) {
-            meta.clock += 1_000_000 + meta.run;
+        compareWith(wallMs);
+        if (!hasDrawn && isFarAhead) {
+            meta.clock += isRestored ? 1_000_000 + meta.run : meta.run / MICROS_OF_A_MS;
         }
         hasDrawn = true;
         return Math.max(meta.clock + 1, Tau.clockAt(wallMs));
+    }
+
+    private void compareWith(long wallMs) {
+        isFarAhead = meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS);
     }
 
     private static long nextWith(long earliest, int micro) {
