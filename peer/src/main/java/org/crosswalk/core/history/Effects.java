@@ -19,6 +19,7 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.tracing.Traced;
 import org.crosswalk.model.value.Tau;
@@ -44,6 +45,7 @@ final class Effects {
         this.only = only;
         ofParts = Part.allOf(traced.rows().batch, txn).stream()
                 .flatMap(Part::items)
+                .filter(this::mayMatter)
                 .distinct()
                 .sorted(IN_ORDER)
                 .toList();
@@ -94,6 +96,15 @@ final class Effects {
             });
         }
         return List.of();
+    }
+
+    /** An item changes the rows of other tables only by standing for an id. */
+    private boolean mayMatter(Key id) {
+        Rel rel = traced.plan().rels.get(Decoder.ofKey(id.bytes()).integer());
+        return only == null
+                || rel.equals(only)
+                || rel.isBindings()
+                || traced.plan().owners.contains(rel);
     }
 
     private boolean isWanted(Row item) {
