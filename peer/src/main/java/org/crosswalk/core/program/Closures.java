@@ -1,25 +1,62 @@
 package org.crosswalk.core.program;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Which tables lead to which, at once or by way of others. */
+/** Which tables lead to which, at once or by way of others. Tables with the same answer share one set, which nobody may change. */
 final class Closures {
     private Closures() {}
 
     /** For each of so many tables those that it leads to, where each head is reached from these sources. */
     static BitSet[] of(int tables, List<Target> targets, Function<Target, int[]> sources) {
-        BitSet[] reached = new BitSet[tables];
-        Arrays.setAll(reached, _ -> new BitSet());
+        return closure(tables, edges(targets, sources));
+    }
+
+    /** For each table those from which anchors can carry rows to it. */
+    static BitSet[] byAnchorsBackwards(int tables, List<Target> targets) {
+        return closure(tables, edges(targets, Closures::anchor).inverse());
+    }
+
+    private static int[] anchor(Target target) {
+        return new int[] {target.rule.tables[target.anchor]};
+    }
+
+    private static ImmutableSetMultimap<Integer, Integer> edges(List<Target> targets, Function<Target, int[]> sources) {
+        ImmutableSetMultimap.Builder<Integer, Integer> edges = ImmutableSetMultimap.builder();
         targets.forEach(
-                target -> Arrays.stream(sources.apply(target)).forEach(source -> reached[source].set(target.table)));
-        for (int via = 0; via < reached.length; via++) {
-            for (BitSet from : reached) {
-                if (from.get(via)) {
-                    from.or(reached[via]);
+                target -> Arrays.stream(sources.apply(target)).forEach(source -> edges.put(source, target.table)));
+        return edges.build();
+    }
+
+    /** Kosaraju's order gives each cycle as a whole, after all that it leads to. */
+    private static BitSet[] closure(int tables, ImmutableSetMultimap<Integer, Integer> edges) {
+        BitSet[] reached = new BitSet[tables];
+        Interner<BitSet> shared = Interners.newStrongInterner();
+        Traverser<Integer> amongOpen =
+                Traverser.forGraph(table -> Iterables.filter(edges.get(table), next -> reached[next] == null));
+        Iterable<Integer> order = Traverser.<Integer>forGraph(edges.inverse()::get)
+                .depthFirstPostOrder(IntStream.range(0, tables).boxed().toList());
+        for (int first : ImmutableList.copyOf(order).reverse()) {
+            if (reached[first] == null) {
+                List<Integer> cycle = ImmutableList.copyOf(amongOpen.breadthFirst(first));
+                BitSet all = new BitSet(0);
+                for (int next : Iterables.concat(Iterables.transform(cycle, edges::get))) {
+                    if (!all.get(next) && reached[next] != null) {
+                        all.or(reached[next]);
+                    }
+                    all.set(next);
                 }
+                BitSet one = shared.intern(all);
+                cycle.forEach(table -> reached[table] = one);
             }
         }
         return reached;
@@ -27,6 +64,6 @@ final class Closures {
 
     /** For each table those that anchors can carry its rows to. */
     static BitSet[] byAnchors(int tables, List<Target> targets) {
-        return of(tables, targets, target -> new int[] {target.rule.tables[target.anchor]});
+        return of(tables, targets, Closures::anchor);
     }
 }

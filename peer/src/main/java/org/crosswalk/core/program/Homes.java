@@ -1,6 +1,7 @@
 package org.crosswalk.core.program;
 
-import java.util.Arrays;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +18,9 @@ final class Homes {
     /** For each table those whose rows it has plain copies of. */
     private final BitSet[] originals;
 
+    private final Interner<BitSet> shared = Interners.newWeakInterner();
+    private boolean hasGrown;
+
     private final BitSet ofLaptops = new BitSet();
 
     Homes(Numbers numbers, Unknowns unknowns, List<Target> targets) {
@@ -27,40 +31,42 @@ final class Homes {
                 .filter(table -> numbers.isLaptop(numbers.peerOfTable(table).name()))
                 .forEach(ofLaptops::set);
         remembered = Closures.byAnchors(tables, targets);
-        BitSet[] copies = Closures.byAnchors(
+        originals = Closures.byAnchorsBackwards(
                 tables,
                 targets.stream()
                         .filter(target -> !target.gathers && !target.combines)
                         .toList());
-        originals = new BitSet[tables];
-        Arrays.setAll(originals, _ -> new BitSet());
-        IntStream.range(0, tables)
-                .forEach(original -> copies[original].stream().forEach(copy -> originals[copy].set(original)));
-        int known;
         do {
-            known = count();
+            hasGrown = false;
             targets.forEach(this::spread);
-        } while (known < count());
+        } while (hasGrown);
     }
 
-    private int count() {
-        return Arrays.stream(remembered).mapToInt(BitSet::cardinality).sum();
+    private void remember(int table, BitSet more) {
+        BitSet all = (BitSet) remembered[table].clone();
+        all.or(more);
+        if (!all.equals(remembered[table])) {
+            remembered[table] = shared.intern(all);
+            hasGrown = true;
+        }
     }
 
     private void spread(Target target) {
         int[] read = target.rule.tables;
-        remembered[read[target.anchor]].or(remembered[target.table]);
+        remember(read[target.anchor], remembered[target.table]);
         for (int atom = 0; atom < read.length; atom++) {
             if (target.roles[atom] == Target.Role.OTHER && !target.combines && unknowns.naming(target.table) != null) {
                 // Not the child's other parents: a course would name a student's home, and no two of its exams
                 // would say the same.
                 if (target.isChild(atom)) {
-                    remembered[read[atom]].set(target.table);
+                    BitSet parent = new BitSet();
+                    parent.set(target.table);
+                    remember(read[atom], parent);
                 }
             } else if (atom != target.anchor && !target.isGuard[atom]) {
                 BitSet ofItsKind = (BitSet) originals[read[atom]].clone();
                 ofItsKind.and(remembered[target.table]);
-                remembered[read[atom]].or(ofItsKind);
+                remember(read[atom], ofItsKind);
             }
         }
     }
