@@ -22,8 +22,4 @@ public record Input(
     public boolean isCounted() {
         return match != null;
     }
-
-    Input withMatch(Object other) {
-        return new Input(item, tau, source, kind, body, other, isFromAbroad);
-    }
 }

@@ -45,7 +45,7 @@ public final class SequentialRun {
     private final Map<String, Tau> silentFrom = new HashMap<>();
 
     private final Map<Voice, Said> said = new HashMap<>();
-    private final Matches matches = new Matches();
+
     private final Map<Source, Long> sources = new HashMap<>();
     /** By peer: what the next round will tell it. */
     private final Map<Integer, List<Input>> inputs = new TreeMap<>();
@@ -169,7 +169,7 @@ public final class SequentialRun {
             }
             kept.get(stamp.inRound(round)).forEach(each -> tellKept(each.getKey(), each.getValue()));
             changed.addAll(inputs.keySet());
-            inputs.forEach((peer, told) -> peer(peer).take(matches.net(told)));
+            inputs.forEach((peer, told) -> peer(peer).take(told));
             inputs.clear();
             for (int peer : changed) {
                 speak(peer(peer), stamp.inRound(round), settled);

@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.MatchEnds;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.replay.Tally;
@@ -28,14 +30,20 @@ import org.jspecify.annotations.Nullable;
  * their transactions.
  */
 public final class HiddenMatches {
-    /** Of one claim: the sum of the hidden counts, the matches that they take away, and how many counts they are. */
-    private record Hidden(long tally, int feed, long matches, long ended, int counts) {
+    /** Of one claim: the sum of the hidden counts, the matches that they take away, how many counts they are, and a tau before which their transactions do not lie. */
+    private record Hidden(long tally, int feed, long matches, long ended, int counts, Tau first) {
         long source() {
             return Tally.source(feed, tally);
         }
 
         Hidden plus(Hidden more) {
-            return new Hidden(tally, feed, matches + more.matches, ended + more.ended, counts + more.counts);
+            return new Hidden(
+                    tally,
+                    feed,
+                    matches + more.matches,
+                    ended + more.ended,
+                    counts + more.counts,
+                    Tau.min(first, more.first));
         }
     }
 
@@ -89,13 +97,14 @@ public final class HiddenMatches {
                         .number(one.feed)
                         .signed(one.matches)
                         .signed(one.ended)
-                        .signed(one.counts));
+                        .signed(one.counts)
+                        .tau(one.first));
     }
 
     private static Map<Long, Hidden> read(Decoder in) {
         Map<Long, Hidden> ofRow = new HashMap<>(4);
         while (in.hasMore()) {
-            Hidden one = new Hidden(in.fixed64(), in.integer(), in.signed(), in.signed(), (int) in.signed());
+            Hidden one = new Hidden(in.fixed64(), in.integer(), in.signed(), in.signed(), (int) in.signed(), in.tau());
             ofRow.put(one.tally, one);
         }
         return ofRow;
@@ -107,7 +116,7 @@ public final class HiddenMatches {
 
     /** Hides a count that is new. */
     void arrive(Part.Count count) {
-        if (count.more() < 0) {
+        if (count.more() < 0 && count.start().isNone()) {
             batch.put(endedKey(count.tally()), Batch.NOTHING);
         }
         hide(count);
@@ -132,9 +141,10 @@ public final class HiddenMatches {
             byRow.put(count.row(), ofRow);
         }
         long more = count.more();
+        Tau first = count.tau().isEdition() ? Tau.NONE : count.tau().txn();
         Hidden sum = ofRow.merge(
                 count.tally(),
-                new Hidden(count.tally(), count.feed(), sign * more, sign * Math.max(0, -more), sign),
+                new Hidden(count.tally(), count.feed(), sign * more, sign * Math.max(0, -more), sign, first),
                 Hidden::plus);
         if (sum.counts == 0 && ofRow.remove(count.tally()) != null && ofRow.isEmpty()) {
             byRow.remove(count.row());
@@ -163,7 +173,8 @@ public final class HiddenMatches {
         }
         Set<Event> exceptions = new HashSet<>(0);
         for (Hidden hidden : lessPreviewed(ofRow.values())) {
-            boolean hasMatch = new Tally(batch, hidden.tally).total() > hidden.matches || hasShownMember(row, hidden);
+            long shown = new Tally(batch, hidden.tally).total() - hidden.matches;
+            boolean hasMatch = shown > 0 || shown + endsOfHiddenMatches(hidden) > 0 || hasShownMember(row, hidden);
             if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
                 rows.reach(row, Tau.NONE);
             }
@@ -181,13 +192,45 @@ public final class HiddenMatches {
             Preview.Matches less =
                     preview.uncovered(hidden.tally, txn -> visibility.isHeld(visibility.writer(txn, hidden.feed)));
             if (less.counts() != hidden.counts) {
-                left.add(hidden.plus(new Hidden(hidden.tally, hidden.feed, -less.more(), 0, -less.counts())));
+                left.add(hidden.plus(
+                        new Hidden(hidden.tally, hidden.feed, -less.more(), 0, -less.counts(), hidden.first)));
             }
         }
         return left;
     }
 
-    /** The sum is too low if the end of a match shows while its start is held. So each member is counted by itself, and never below zero. */
+    /** The sum is too low by the ends that show although their starts do not. */
+    private long endsOfHiddenMatches(Hidden hidden) {
+        Set<Tau> starts = new HashSet<>();
+        Set<Tau> transactions = new HashSet<>();
+        for (MatchEnds.End end : new MatchEnds(batch, hidden.tally).from(hidden.first)) {
+            starts.add(end.start());
+            transactions.addAll(List.of(end.start(), end.txn()));
+        }
+        Map<List<Tau>, Long> shown = new HashMap<>();
+        for (Tau txn : transactions) {
+            if (!visibility.isHeld(visibility.writer(txn, hidden.feed))) {
+                uncoveredCounts(txn, hidden.tally).forEach(count -> {
+                    Tau start = count.start().isSome() ? count.start() : txn;
+                    if (starts.contains(start)) {
+                        shown.merge(List.of(start, count.member()), (long) count.more(), Long::sum);
+                    }
+                });
+            }
+        }
+        return shown.values().stream()
+                .mapToLong(matches -> Math.max(0, -matches))
+                .sum();
+    }
+
+    private Stream<Part.Count> uncoveredCounts(Tau txn, long tally) {
+        return Part.allOf(batch, txn).stream()
+                .filter(part -> !visibility.isPending(part.serial()))
+                .flatMap(part -> part.counts().stream())
+                .filter(count -> count.tally() == tally);
+    }
+
+    /** Ends of format 10 do not name their starts. So each member is counted by itself, and never below zero. */
     private boolean hasShownMember(Row row, Hidden hidden) {
         if (!visibility.hasHolds() || batch.get(endedKey(hidden.tally)) == null) {
             return false;
@@ -309,10 +352,7 @@ public final class HiddenMatches {
 
     /** Also one that it has ended again in a later round. */
     private boolean hasBroughtMatch(Tau txn, long tally) {
-        return Part.allOf(batch, txn).stream()
-                .filter(part -> !visibility.isPending(part.serial()))
-                .flatMap(part -> part.counts().stream())
-                .filter(count -> count.tally() == tally)
+        return uncoveredCounts(txn, tally)
                 .collect(Collectors.groupingBy(
                         count -> List.of(count.tau(), count.member()), Collectors.summingInt(Part.Count::more)))
                 .values()

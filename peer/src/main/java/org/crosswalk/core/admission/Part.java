@@ -17,8 +17,8 @@ import org.crosswalk.model.value.Tau;
 
 /** The rows in which one arrival has brought or taken back events of one transaction. It is written once, and kept for later holds. */
 public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
-    /** So many more matches give a counted claim. */
-    public record Count(Key row, long tally, int feed, Tau tau, Tau member, int more) {}
+    /** So many more matches give a counted claim. If it is about their end, {@code start} is the transaction that they came with. */
+    public record Count(Key row, long tally, int feed, Tau tau, Tau member, Tau start, int more) {}
 
     Part(Tau txn, long serial) {
         this(txn, serial, new LinkedHashSet<>(), new ArrayList<>());
@@ -50,8 +50,11 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
                     .fixed64(count.tally)
                     .number(count.feed)
                     .tau(count.tau, txn)
-                    .tau(count.member, txn)
-                    .signed(count.more);
+                    .tau(count.member, txn);
+            if (count.start.isSome() || count.more == 0) {
+                out.signed(0).tau(count.start, txn);
+            }
+            out.signed(count.more);
         }
         batch.put(key(txn, serial), out);
     }
@@ -91,9 +94,18 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
             part.rows.add(new Key(in.bytes()));
         }
         while (in.hasMore()) {
-            part.counts.add(new Count(
-                    new Key(in.bytes()), in.fixed64(), in.integer(), in.tau(txn), in.tau(txn), (int) in.signed()));
+            part.counts.add(readCount(in, txn));
         }
         return part;
+    }
+
+    /** A zero announces a start. */
+    private static Count readCount(Decoder in, Tau txn) {
+        Count plain = new Count(
+                new Key(in.bytes()), in.fixed64(), in.integer(), in.tau(txn), in.tau(txn), Tau.NONE, (int) in.signed());
+        return plain.more != 0
+                ? plain
+                : new Count(
+                        plain.row, plain.tally, plain.feed, plain.tau, plain.member, in.tau(txn), (int) in.signed());
     }
 }

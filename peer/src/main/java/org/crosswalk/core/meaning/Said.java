@@ -25,6 +25,7 @@ import org.crosswalk.model.value.Value;
  * @param flips how often it has taken back a claim in this transaction
  * @param withheld if it has flipped too often, the hash of what it would say instead; else 0
  * @param lag if it has taken back a deduction in this transaction, by how much the round must exceed the depth of another, plus {@link Tau#ROUNDS}; else 0
+ * @param starts for each counted claim in turn, the transaction that its match came with, or 0 if that is not known. No rule reads them
  */
 public record Said(
         List<Given> claims,
@@ -35,7 +36,10 @@ public record Said(
         int stoppedAt,
         int flips,
         int withheld,
-        int lag) {
+        int lag,
+        List<Tau> starts) {
+    /** Among the stored flips. Format 10 has stored no starts. */
+    private static final int HAS_STARTS = 32;
 
     /** An id went into a key or a reference, so the peer may have entered rows of its own under it. */
     public record Told(int peer, Value placeholder, boolean isId) {}
@@ -43,25 +47,57 @@ public record Said(
     /** A hash of a cell at home, and when the last match that led there ended. */
     public record Lapse(long cell, Tau ended) {}
 
-    /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}. */
+    /** Takes one event for the addressee of a claim. For a counted claim, the kind is {@link State#START} or {@link State#END}, and an end's birth is its start. */
     public interface Sink {
         void accept(Given given, int kind, Claim body);
     }
 
-    public static final Said NOTHING = new Said(List.of(), List.of(), List.of(), List.of(), List.of(), -1, 0, 0, 0);
+    public static final Said NOTHING =
+            new Said(List.of(), List.of(), List.of(), List.of(), List.of(), -1, 0, 0, 0, List.of());
 
     Said saying(List<Given> others, List<Given> passed) {
-        return new Said(others, earlier, passed, told, lapses, stoppedAt, flips, withheld, lag);
+        return new Said(others, earlier, passed, told, lapses, stoppedAt, flips, withheld, lag, starts);
     }
 
     Said restrained(int flipped, int lagging) {
         return flipped == flips && lagging == lag
                 ? this
-                : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flipped, withheld, lagging);
+                : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flipped, withheld, lagging, starts);
     }
 
     Said withholding(int mapping, int hash) {
-        return new Said(claims, earlier, erasures, told, lapses, mapping, flips, hash, lag);
+        return new Said(claims, earlier, erasures, told, lapses, mapping, flips, hash, lag, starts);
+    }
+
+    /** With the starts that it has if it follows the other at this tau. */
+    public Said after(Said last, Tau tau) {
+        Map<Object, Tau> known = last.startsByClaim();
+        List<Tau> all = new ArrayList<>(0);
+        for (Given given : claims) {
+            if (given.isCounted()) {
+                all.add(
+                        !known.isEmpty() && known.get(given.identity()) instanceof Tau start
+                                ? start
+                                : given.claim().heldWith(tau, false));
+            }
+        }
+        return all.equals(starts)
+                ? this
+                : new Said(claims, earlier, erasures, told, lapses, stoppedAt, flips, withheld, lag, all);
+    }
+
+    private Map<Object, Tau> startsByClaim() {
+        if (starts.isEmpty()) {
+            return Map.of();
+        }
+        Map<Object, Tau> known = new HashMap<>();
+        int next = 0;
+        for (Given given : claims) {
+            if (given.isCounted()) {
+                known.put(given.identity(), starts.get(next++));
+            }
+        }
+        return known;
     }
 
     /** What the next transaction finds. */
@@ -86,14 +122,17 @@ public record Said(
                 sink.accept(given, State.CHANGE, was.claim().changeTo(given.claim()));
             }
         }
+        Map<Object, Tau> known = old.isEmpty() ? Map.of() : startsByClaim();
         for (Given was : old.values()) {
             Claim claim = was.claim();
             sink.accept(
                     was,
                     State.END,
-                    claim.ended(claim.latest().isSome()
-                            && dead.has(claim.birth())
-                            && claim.root().equals(claim.birth().txn())));
+                    was.isCounted()
+                            ? Claim.patch(known.getOrDefault(was.identity(), Tau.NONE), 0, Claim.NOTHING.cells())
+                            : claim.ended(claim.latest().isSome()
+                                    && dead.has(claim.birth())
+                                    && claim.root().equals(claim.birth().txn())));
         }
         for (Given erasure : next.erasures) {
             if (!erasures.contains(erasure)) {
@@ -140,7 +179,7 @@ public record Said(
     }
 
     public Encoder write(Encoder out, Tau txn) {
-        out.signed(stoppedAt).number(lag << 6 | flips).signed(withheld);
+        out.signed(stoppedAt).number(lag << 6 | HAS_STARTS | flips).signed(withheld);
         Packing packing = new Packing(txn);
         for (List<Given> some : List.of(claims, earlier, erasures)) {
             out.number(some.size());
@@ -150,6 +189,7 @@ public record Said(
                 packing.write(out.fixed32(given.line()).fixed32(given.source()), given.claim());
             }
         }
+        starts.forEach(start -> out.tau(start, txn));
         return out.list(told, one -> out.number(one.peer).value(one.placeholder).flag(one.isId))
                 .list(lapses, lapse -> out.fixed64(lapse.cell).tau(lapse.ended));
     }
@@ -167,15 +207,25 @@ public record Said(
                 in.fixed32(),
                 in.fixed32(),
                 packing.readClaim(in));
+        List<Given> claims = in.list(given);
+        List<Given> earlier = in.list(given);
+        List<Given> erasures = in.list(given);
+        List<Tau> starts = new ArrayList<>(0);
+        for (Given each : claims) {
+            if (each.isCounted()) {
+                starts.add((flips & HAS_STARTS) == 0 ? Tau.NONE : in.tau(txn));
+            }
+        }
         return new Said(
-                in.list(given),
-                in.list(given),
-                in.list(given),
+                claims,
+                earlier,
+                erasures,
                 in.list(() -> new Told(in.integer(), in.value(), in.flag())),
                 in.list(() -> new Lapse(in.fixed64(), in.tau())),
                 stoppedAt,
-                flips & 63,
+                flips % HAS_STARTS,
                 withheld,
-                flips >> 6);
+                flips >> 6,
+                starts);
     }
 }

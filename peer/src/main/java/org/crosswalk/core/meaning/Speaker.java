@@ -116,7 +116,16 @@ public final class Speaker {
             isErasing = false;
         }
         return new Said(
-                claims, superseded(said, earlier), List.copyOf(erasures), told, lapses.recalled(), stoppedAt, 0, 0, 0);
+                claims,
+                superseded(said, earlier),
+                List.copyOf(erasures),
+                told,
+                lapses.recalled(),
+                stoppedAt,
+                0,
+                0,
+                0,
+                List.of());
     }
 
     private boolean mayChangeItsMind(Said before) {

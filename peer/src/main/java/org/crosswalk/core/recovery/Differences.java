@@ -48,6 +48,9 @@ public final class Differences {
                 .tau(change.tau)
                 .fixed32(change.source)
                 .octet(change.kind);
+        if (change.start.isSome()) {
+            out.tau(change.start);
+        }
         return HASH.hashBytesToLong(change.body.write(out, change.tau.txn()).toBytes());
     }
 

@@ -25,6 +25,7 @@ public final class Change {
     static final int OWN_RULES = 1;
 
     private static final int ADOPTED = 8;
+    private static final int HAS_START = 16;
 
     public final int head;
     /** What delivery knows of it: see {@link Given#subject}. For an own change it is the row's key. */
@@ -40,6 +41,8 @@ public final class Change {
     public final int kind;
     public final Claim body;
     public int count;
+    /** If it ends matches of a gathered claim, or takes that back: the transaction that they came with, as far as that is known. */
+    public Tau start = Tau.NONE;
     /** Which edit of the wave's transaction caused it. */
     public int edit;
     /** At the receiver: where it lands, and by which life of which link it came; 0 is own edits and 1 own rules. */
@@ -115,6 +118,7 @@ public final class Change {
                 .heldWith(txn)
                 .at(rel, feed, 0);
         logged.isAdopted = true;
+        logged.start = start;
         return logged;
     }
 
@@ -161,12 +165,15 @@ public final class Change {
     }
 
     public Change counted(int other) {
-        return new Change(head, Arrays.asList(key), row, tau, source, kind, body, other).at(rel, feed, edit);
+        Change change = new Change(head, Arrays.asList(key), row, tau, source, kind, body, other);
+        change.start = start;
+        return change.heldWith(txn).at(rel, feed, edit);
     }
 
     public void write(Encoder out, Tau wave) {
         Packing packing = new Packing(tau.txn());
-        packing.write(out.tau(tau, wave).octet(kind | (isAdopted ? ADOPTED : 0)).number(head), Arrays.asList(key));
+        int flags = (isAdopted ? ADOPTED : 0) | (start.isSome() ? HAS_START : 0);
+        packing.write(out.tau(tau, wave).octet(kind | flags).number(head), Arrays.asList(key));
         packing.write(out, row);
         out.flag(source != 0);
         if (source != 0) {
@@ -176,6 +183,9 @@ public final class Change {
         out.signed(count).number(isAdopted ? feed : edit);
         if (tau.isEdition()) {
             out.tau(txn);
+        }
+        if (start.isSome()) {
+            out.tau(start, tau);
         }
     }
 
@@ -189,13 +199,14 @@ public final class Change {
                 packing.readKey(in),
                 tau,
                 in.flag() ? in.fixed32() : 0,
-                kind & ~ADOPTED,
+                kind & ~(ADOPTED | HAS_START),
                 packing.readClaim(in),
                 (int) in.signed());
         change.isAdopted = (kind & ADOPTED) != 0;
         change.edit = change.isAdopted ? 0 : in.integer();
         change.feed = change.isAdopted ? in.integer() : 0;
         change.txn = tau.isEdition() ? in.tau() : change.txn;
+        change.start = (kind & HAS_START) != 0 ? in.tau(tau) : Tau.NONE;
         return change;
     }
 
@@ -205,6 +216,7 @@ public final class Change {
         return other instanceof Change c
                 && tau.equals(c.tau)
                 && txn.equals(c.txn)
+                && start.equals(c.start)
                 && source == c.source
                 && kind == c.kind
                 && head == c.head
@@ -215,6 +227,8 @@ public final class Change {
 
     @Override
     public int hashCode() {
-        return ((row.hashCode() * 31 + head) * 31 + source + body.member().hashCode()) * 31 + tau.hashCode();
+        return ((row.hashCode() * 31 + head) * 31 + source + body.member().hashCode()) * 31
+                + tau.hashCode()
+                - start.hashCode();
     }
 }

@@ -1,7 +1,9 @@
 package org.crosswalk.core.replay;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.crosswalk.core.meaning.Claim;
@@ -52,6 +54,9 @@ final class Inputs {
         Tau deleted = firstDelete(row);
         Set<Tally.Crossing> was = counted.tally.crossings(change.tau, few, deleted);
         counted.tally.add(change.tau, change.body.member(), change.count);
+        if (change.start.isSome()) {
+            new MatchEnds(batch, counted.id).add(change);
+        }
         Set<Tally.Crossing> now = counted.tally.crossings(change.tau, few, deleted);
         counted.tell(was, now, false, serial);
         counted.tell(now, was, true, serial);
@@ -150,12 +155,27 @@ final class Inputs {
         }
 
         void retract(List<Change> changes) {
-            for (Tally.Entry entry : tally.all()) {
-                Claim body = claim.withMember(entry.member());
-                changes.add(new Change(0, List.of(), row.key, entry.tau(), 0, Change.COUNT, body, (int) -entry.sum())
-                        .heldWith(body.heldWith(entry.tau(), entry.sum() < 0))
-                        .at(row.rel, feed, 0));
+            Map<List<Tau>, Long> ended = new HashMap<>();
+            for (MatchEnds.End end : new MatchEnds(batch, id).from(Tau.NONE)) {
+                if (end.matches() != 0) {
+                    ended.merge(List.of(end.tau(), end.member()), end.matches(), Long::sum);
+                    changes.add(retraction(end.tau(), end.member(), -end.matches()));
+                    changes.getLast().start = end.start();
+                }
             }
+            tally.ever().forEach(entry -> {
+                long others = entry.sum() + ended.getOrDefault(List.of(entry.tau(), entry.member()), 0L);
+                if (others != 0) {
+                    changes.add(retraction(entry.tau(), entry.member(), others));
+                }
+            });
+        }
+
+        private Change retraction(Tau tau, Tau member, long more) {
+            Claim body = claim.withMember(member);
+            return new Change(0, List.of(), row.key, tau, 0, Change.COUNT, body, (int) -more)
+                    .heldWith(body.heldWith(tau, more < 0))
+                    .at(row.rel, feed, 0);
         }
     }
 }

@@ -98,6 +98,7 @@ final class Rerun {
                 new Speaker(replay.plan, reading.at(now), speaker.rel, speaker.key, side == Side.LOCAL, now.txn());
         Said said = step.step(settled, last, now.round());
         said = speaker.rel.isEager() && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
+        said = said.after(last, now);
         Saying saying = said.equals(last) ? null : new Saying(now, said, step.dead(), null);
         Saying same = stored != null && stored.tau().equals(now) ? stored : null;
         if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {

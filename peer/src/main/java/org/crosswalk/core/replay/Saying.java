@@ -38,6 +38,7 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
             Change change = given.isCounted()
                     ? new Change(given, tau.next(), Change.COUNT, given.claim(), ends ? -sign : sign)
                     : new Change(given, tau.next(), kind, body, sign);
+            change.start = given.isCounted() && ends ? body.birth() : Tau.NONE;
             sink.accept(given.peer(), change.heldWith(given.claim().heldWith(tau, ends)));
         });
     }

@@ -58,6 +58,7 @@ public enum Space {
     SPILL('S'),
     COLLISION('C'),
     ENDED_MATCH('M'),
+    MATCH_END('-'),
     STEP('s'),
     STEP_PART('P');
 

@@ -107,7 +107,8 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (change.kind == Change.COUNT) {
             write.addCount(
                     change.txn,
-                    new Part.Count(row.id, tally, change.feed, change.tau, change.body.member(), change.count),
+                    new Part.Count(
+                            row.id, tally, change.feed, change.tau, change.body.member(), change.start, change.count),
                     visibility);
         } else {
             write.addRow(change.txn, row.id);
