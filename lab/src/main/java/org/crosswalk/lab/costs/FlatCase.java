@@ -78,6 +78,15 @@ enum FlatCase {
             run.expect("c", "exam", run.size + 1, 0);
         }
     },
+    ALL_HELD {
+        @Override
+        void play(FlatRun run) {
+            run.series(
+                    "a standing hold in a course whose exams are all held",
+                    i -> run.commit("a", run.put("a", "exam", i, 1, -1)));
+            run.expect("c", "exam", 0, run.size);
+        }
+    },
     FANOUT {
         @Override
         void play(FlatRun run) {

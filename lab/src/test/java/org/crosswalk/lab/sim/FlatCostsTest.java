@@ -82,15 +82,37 @@ class FlatCostsTest {
     }
 
     @Test
-    @ExpectedToFail("each of them would bring the course, so a new one has all the others tried again")
     void allExamsOfOneCourseAreHeldOneByOne() {
         assertThatHoldsAreFlat(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"LAW", "UNKNOWN"})
+    void allExamsAreHeldInACourseThatHasAnIdOrIsItselfAtFault(String code) {
+        assertFlat(size -> {
+            Run run = new Run();
+            run.insert("office", "course", number(50), LAW);
+            Value grade = number(code.equals("LAW") ? 11 : 5);
+            Cost cost = run.measure(
+                    () -> run.times(size, n -> run.insert("north", "exam", number(n), new Value.Text(code), grade)));
+            assertThat(run.cluster.host("south").engine().status().held()).isEqualTo(size);
+            return cost;
+        });
+    }
+
+    @Test
+    void allExamsOfOneCourseAreHeldAndThenCorrectedOneByOne() {
+        assertFlat(size -> {
+            Run run = new Run();
+            run.times(size, n -> run.insert("north", "exam", number(n), LAW, number(11)));
+            Cost cost = run.measure(() -> run.times(size, n -> run.regrade(n, LAW, 9)));
+            assertThat(run.rows("south", "exam")).hasSize(size);
+            return cost;
+        });
+    }
+
     private static void assertThatHoldsAreFlat(int sound) {
-        assertFlat(usual -> {
-            // The case that is not flat would take minutes.
-            int size = sound == 0 ? usual / 4 : usual;
+        assertFlat(size -> {
             Run run = new Run();
             run.times(sound, n -> run.insert("north", "exam", number(size + n), LAW, number(5)));
             Cost cost = run.measure(() -> run.times(size, n -> {
@@ -279,7 +301,7 @@ class FlatCostsTest {
                 "peers/office/schema.sql",
                 course,
                 "peers/south/schema.sql",
-                course + exam.formatted(" CHECK (grade <= 10)"),
+                course.replace("UNIQUE", "UNIQUE CHECK (code <> 'UNKNOWN')") + exam.formatted(" CHECK (grade <= 10)"),
                 "peers/archive/schema.sql",
                 course + exam.formatted(""),
                 "mappings/all.map",

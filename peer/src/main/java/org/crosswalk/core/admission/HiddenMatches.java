@@ -161,6 +161,26 @@ public final class HiddenMatches {
         return new Tally(batch, count.tally()).total() <= most;
     }
 
+    /** The tallies of a row's claims that have hidden matches, and none that shows. */
+    public List<Long> missingClaims(Row row) {
+        return byRow.get(row.id) instanceof Map<Long, Hidden> ofRow
+                ? ofRow.values().stream()
+                        .filter(hidden -> visibility.state(row).statementOf(hidden.source()) == null)
+                        .map(Hidden::tally)
+                        .toList()
+                : List.of();
+    }
+
+    /** Whether no match of a claim has ever ended, and just so many show. */
+    public boolean showsOnly(Row row, long tally, long matches) {
+        long hidden = byRow.get(row.id) instanceof Map<Long, Hidden> ofRow && ofRow.get(tally) instanceof Hidden some
+                ? some.matches
+                : 0;
+        return new Tally(batch, tally).total() - hidden == matches
+                && batch.get(endedKey(tally)) == null
+                && new MatchEnds(batch, tally).from(Tau.NONE).isEmpty();
+    }
+
     /** The row's events that show although their transactions do not, or the other way round. */
     Set<Event> exceptions(Row row) {
         if (trunk != null && !byRow.hasCopied(row.id) && !trunk.hasExceptions(row.id)) {

@@ -35,8 +35,10 @@ final class Blame {
     private final Rows rows;
     private final Visibility visibility;
     private final RelatedRows related;
+    private final Trial trial;
 
-    Blame(Plan plan, Batch batch, Rows rows, Visibility visibility, RelatedRows related) {
+    Blame(Plan plan, Batch batch, Rows rows, Visibility visibility, RelatedRows related, Trial trial) {
+        this.trial = trial;
         this.plan = plan;
         this.batch = batch;
         this.rows = rows;
@@ -263,7 +265,7 @@ final class Blame {
             return visibility.writer(event);
         }
         Tau found = Tau.NONE;
-        for (Tally.Entry entry : new Tally(batch, Tally.id(item, event.feed(), event.body)).all()) {
+        for (Tally.Entry entry : matches(item, Tally.id(item, event.feed(), event.body))) {
             Tau by = visibility.writer(
                     event.body.withMember(entry.member()).heldWith(entry.tau(), entry.sum() < 0), event.feed());
             if (entry.sum() > 0 == adds
@@ -274,6 +276,19 @@ final class Blame {
             }
         }
         return found;
+    }
+
+    /** At least those that show. The others may be any number of held ones. */
+    private List<Tally.Entry> matches(Row item, long tally) {
+        List<Tally.Entry> tried = trial.triedMatches(tally);
+        return visibility
+                        .matches()
+                        .showsOnly(
+                                item,
+                                tally,
+                                tried.stream().mapToLong(Tally.Entry::sum).sum())
+                ? tried
+                : new Tally(batch, tally).all();
     }
 
     private boolean isShown(Tau txn) {

@@ -26,15 +26,16 @@ record Checks(
     static Checks of(Plan plan, Rows rows, Visibility visibility, StandingHolds standing) {
         Constraints constraints = new Constraints(plan, rows, visibility);
         RelatedRows related = new RelatedRows(plan, rows, visibility);
+        Trial trial = new Trial(plan, rows.batch, rows, visibility, constraints, related, standing);
         return new Checks(
                 plan,
                 rows,
                 visibility,
                 constraints,
                 related,
-                new Blame(plan, rows.batch, rows, visibility, related),
+                new Blame(plan, rows.batch, rows, visibility, related, trial),
                 standing,
-                new Trial(plan, rows.batch, rows, visibility, constraints, related, standing),
+                trial,
                 new Collisions(rows.batch, visibility));
     }
 
@@ -73,6 +74,7 @@ record Checks(
     /** Ends a trial of some parts that has only been a preparation. */
     void conclude(List<Part> parts, PreparedStep prepared) {
         parts.stream().filter(trial::hasChanged).forEach(prepared::noteChanged);
+        trial.disturbForMatches();
         prepared.holdsToTry().addAll(standing.takeDisturbed());
         trial.end();
     }

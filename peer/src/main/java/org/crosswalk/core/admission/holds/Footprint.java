@@ -29,7 +29,7 @@ record Footprint(Set<Long> reads, Set<Long> writes) {
         return item.hash();
     }
 
-    /** Read by the holds that have matches in a gathered row. */
+    /** Read by the holds that have matches in a gathered row. One that is held for that row reads its claim's tally instead. */
     static long matchesSlot(Key item) {
         return ~item.hash();
     }
@@ -39,15 +39,23 @@ record Footprint(Set<Long> reads, Set<Long> writes) {
                 new Encoder().fixed64(columns.id()).tuple(Arrays.asList(values)).toBytes());
     }
 
-    /** Adds a row with all the values that it has had in the trial. */
-    void add(TrialRow item, Rules rules) {
-        writes.add(slot(item.row.id));
-        List<Value @Nullable []> states = item.allStates();
-        for (Value[] state : states) {
+    /** Adds the parents and the UNIQUE values that a row has needed in the trial. */
+    void addNeeds(TrialRow item, Rules rules) {
+        for (Value[] state : item.allStates()) {
             rules.parents()
                     .forEach(reference ->
                             add(reads, reference.parent(), reference.child().of(state)));
             rules.uniques().forEach(unique -> add(reads, unique, unique.of(state)));
+        }
+    }
+
+    /** Adds a row with all the values that it has had in the trial. */
+    void add(TrialRow item, Rules rules) {
+        addNeeds(item, rules);
+        writes.add(slot(item.row.id));
+        List<Value @Nullable []> states = item.allStates();
+        for (Value[] state : states) {
+
             for (Columns columns : rules.all()) {
                 if (states.stream().anyMatch(other -> columns.differ(state, other))) {
                     add(writes, columns, columns.of(state));

@@ -2,7 +2,6 @@ package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Part;
@@ -123,7 +122,7 @@ public final class Holds {
         }
         rows.forgetViews();
         prepared.holdsToTry().forEach(standing::disturb);
-        stepMaker.publish(writes, settleSome(List.of()), prepared);
+        stepMaker.publish(writes, settlement.settle(List.of(), holdsOfAStep), prepared);
         checks.noteCollisions(prepared);
         trial.end();
         for (Key item : prepared.mayCollide()) {
@@ -219,13 +218,6 @@ public final class Holds {
         rows.trim();
     }
 
-    /** One parent can lift any number of holds. Those beyond a step's worth stand until {@link #tryMore} comes to them. */
-    private Set<Tau> settleSome(List<PendingWrite> writes) {
-        trial.refresh();
-        standing.putOffAllBut(holdsOfAStep);
-        return settlement.settle(writes);
-    }
-
     /** Tries some of the holds that a step has left for later, and returns whether there were any. */
     public boolean tryMore() {
         if (!standing.takeUp(holdsOfAStep)) {
@@ -236,7 +228,7 @@ public final class Holds {
     }
 
     private void settle(List<PendingWrite> writes) {
-        stepMaker.publish(writes, writes.isEmpty() ? settlement.settle(writes) : settleSome(writes));
+        stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? Integer.MAX_VALUE : holdsOfAStep));
         trial.rows().forEach(item -> collisions.review(item.row));
         largeSteps.noteOtherStep(trial.rows());
         trial.end();

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -56,12 +56,18 @@ final class Settlement {
         this.finders = finders;
     }
 
-    /** Returns the writers whose standing holds are lifted. */
-    Set<Tau> settle(List<PendingWrite> writes) {
+    /**
+     * Returns the writers whose standing holds are lifted.
+     *
+     * @param mostHolds one parent can lift any number of holds. Those beyond so many are put off for later steps
+     */
+    Set<Tau> settle(List<PendingWrite> writes, int mostHolds) {
         Set<Tau> released = new HashSet<>();
         Set<Tau> uncovered = new HashSet<>();
         writes.forEach(write ->
                 write.transactions().stream().filter(visibility::isStrict).forEach(uncovered::add));
+        trial.refresh();
+        standing.putOffAllBut(mostHolds);
         for (boolean isSettled = false; !isSettled; ) {
             trial.refresh();
             if (standing.isDisturbed()) {
@@ -75,6 +81,8 @@ final class Settlement {
             faults = faults.isEmpty() ? finders.apply(FaultFinder.Purpose.HOLD).first(trial.rows()) : faults;
             if (faults.isEmpty()) {
                 while (tried.size() > 1 && liftNeedless()) {}
+                trial.disturbForMatches();
+                standing.putOffAllBut(mostHolds);
                 isSettled = !standing.isDisturbed();
             } else {
                 hold(faults);
@@ -120,6 +128,7 @@ final class Settlement {
     private void weigh(Row row) {
         standing.disturbWriters(Footprint.slot(row.id));
         standing.disturbReaders(Footprint.matchesSlot(row.id));
+        visibility.matches().missingClaims(row).forEach(standing::disturbReaders);
     }
 
     /** A later hold may have made an earlier one needless. Returns whether it has lifted any. */
@@ -193,25 +202,49 @@ final class Settlement {
 
     private Footprint footprint(Tau writer, List<Fault> faults) {
         Footprint footprint = new Footprint();
-        Consumer<Row> add = row -> footprint.add(trial.take(row), constraints.of(row.rel));
-        Consumer<Row> addWithRelated = add.andThen(row -> related.forEach(row, new HashSet<>(), add));
-        for (Fault fault : faults) {
-            add.accept(fault.row());
-            fault.weighed().forEach(row -> footprint.reads().add(Footprint.slot(row.id)));
-        }
+
+        Set<Key> gathered = new HashSet<>();
         for (Part part : trial.parts(writer)) {
-            part.rows().stream().map(rows::get).forEach(addWithRelated);
-            for (Part.Count count : part.counts()) {
-                footprint.reads().add(Footprint.matchesSlot(count.row()));
-                Row gathered = rows.get(count.row());
-                // It counts as written only if the trial has changed it, or all holds of one course would be one.
-                if (gathered.rel.isBindings()
-                        || related.spellings(gathered).stream().map(trial::take).anyMatch(TrialRow::hasEverChanged)) {
-                    addWithRelated.accept(gathered);
-                }
+            part.rows().forEach(id -> addWithRelated(rows.get(id), footprint));
+            part.counts().forEach(count -> addMatches(count, faults, footprint, gathered));
+        }
+        for (Fault fault : faults) {
+            if (!gathered.contains(fault.row().id)) {
+                add(fault.row(), footprint);
             }
+            fault.weighed().forEach(row -> footprint.reads().add(Footprint.slot(row.id)));
         }
         rows.needing(writer).forEach(row -> footprint.writes().add(Footprint.slot(row.id)));
         return footprint;
+    }
+
+    /** Further matches only read their row, or all holds of one course would be one. If it is at fault, it is added to {@code gathered}. */
+    private void addMatches(Part.Count count, List<Fault> faults, Footprint footprint, Set<Key> gathered) {
+        Row row = rows.get(count.row());
+        List<Row> spellings = related.spellings(row);
+        boolean adds = count.more() > 0 && !row.rel.isBindings();
+        boolean isAtFault =
+                adds && faults.stream().anyMatch(fault -> fault.row().id.equals(row.id));
+        footprint.reads().add(isAtFault ? count.tally() : Footprint.matchesSlot(row.id));
+        if (isAtFault) {
+            gathered.add(row.id);
+            footprint.reads().add(Footprint.slot(row.id));
+        }
+        boolean mayDecide =
+                row.rel.isBindings() || spellings.stream().map(trial::take).anyMatch(TrialRow::hasEverChanged);
+        if (adds && (isAtFault || mayDecide)) {
+            spellings.forEach(spelling -> footprint.addNeeds(trial.take(spelling), constraints.of(row.rel)));
+        } else if (mayDecide) {
+            addWithRelated(row, footprint);
+        }
+    }
+
+    private void addWithRelated(Row row, Footprint footprint) {
+        add(row, footprint);
+        related.forEach(row, new HashSet<>(), other -> add(other, footprint));
+    }
+
+    private void add(Row row, Footprint footprint) {
+        footprint.add(trial.take(row), constraints.of(row.rel));
     }
 }

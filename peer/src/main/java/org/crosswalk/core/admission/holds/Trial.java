@@ -1,7 +1,10 @@
 package org.crosswalk.core.admission.holds;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +26,7 @@ import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.replay.Tally;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -30,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that may change in the next step, while writers are uncovered and held by way of trial. It tells the standing holds what is touched. */
 final class Trial {
+    /** Those that one arrival has brought of one writer, and the slots that they disturb if they do not end as they began. */
+    private record Matches(Tau writer, boolean wereHidden, Set<TrialRow> gathered, Set<Long> slots) {}
+
     private final Plan plan;
     private final Batch batch;
     private final Rows rows;
@@ -44,6 +51,12 @@ final class Trial {
     private Map<Tau, List<Part>> partsOf = new HashMap<>();
     /** The values all of whose rows are stale already. */
     private final Set<Value> rebound = new HashSet<>();
+
+    /** Matches that are being hidden or uncovered: by serial and writer, since each part is pending or held as a whole. */
+    private Map<List<Object>, Matches> matches = new LinkedHashMap<>();
+
+    /** By tally: the transactions of those. */
+    private SetMultimap<Long, Tau> counters = HashMultimap.create();
 
     private long weight;
 
@@ -106,11 +119,26 @@ final class Trial {
         return partsOf.computeIfAbsent(writer.txn(), txn -> Part.allOf(batch, txn));
     }
 
+    /** Those of a claim's differences that show and have been tried, in their order. */
+    List<Tally.Entry> triedMatches(long tally) {
+        return counters.get(tally).stream()
+                .flatMap(txn -> parts(txn).stream())
+                .filter(part -> !visibility.isPending(part.serial()))
+                .flatMap(part -> part.counts().stream()
+                        .filter(count -> count.tally() == tally
+                                && !visibility.isHeld(visibility.writer(part.txn(), count.feed()))))
+                .map(count -> new Tally.Entry(count.tau(), count.member(), count.more(), count.more(), 0))
+                .sorted(Comparator.comparing(Tally.Entry::tau).thenComparing(Tally.Entry::member))
+                .toList();
+    }
+
     /** A cleared table would keep the size of the largest trial. */
     void end() {
         items = new LinkedHashMap<>();
         weight = 0;
         stale = new LinkedHashSet<>();
+        counters = HashMultimap.create();
+        matches = new LinkedHashMap<>();
         partsOf = new HashMap<>();
         rebound.clear();
         related.forget();
@@ -144,6 +172,7 @@ final class Trial {
         for (Key id : part.rows()) {
             Row row = rows.get(id);
             takeWithRelated(row);
+            take(row).isWritten = true;
             standing.disturbReaders(Footprint.slot(id));
             standing.disturbReaders(Footprint.matchesSlot(id));
             if (rows.reach(row, part.txn()) || row.isUnpacked) {
@@ -160,10 +189,50 @@ final class Trial {
             if (((row.shownBase != row.base || isToBeHidden) && rows.reach(row, part.txn())) || row.isUnpacked) {
                 rows.changed(row);
             }
-            standing.disturbReaders(Footprint.slot(row.id));
-            if (standing.mayBeRead(Footprint.matchesSlot(row.id))
-                    && visibility.matches().mayTip(count, isToBeHidden)) {
-                standing.disturbReaders(Footprint.matchesSlot(row.id));
+            if (!standing.isEmpty()) {
+                noteMatches(part, count, row, isToBeHidden);
+            }
+        }
+    }
+
+    private void noteMatches(Part part, Part.Count count, Row row, boolean isToBeHidden) {
+        Tau writer = visibility.writer(part.txn(), count.feed());
+        Matches noted = matches.computeIfAbsent(
+                List.of(part.serial(), writer),
+                _ -> new Matches(
+                        writer,
+                        visibility.isPending(part.serial()) || visibility.isHeld(writer),
+                        new LinkedHashSet<>(),
+                        new LinkedHashSet<>()));
+        for (Row spelling : related.spellings(row)) {
+            if (items.get(spelling.id) instanceof TrialRow item) {
+                item.isGathered = true;
+                noted.gathered.add(item);
+            }
+        }
+        counters.put(count.tally(), part.txn());
+        noted.slots.add(Footprint.slot(row.id));
+        if (standing.mayBeRead(Footprint.matchesSlot(row.id))
+                && visibility.matches().mayTip(count, isToBeHidden)) {
+            noted.slots.add(Footprint.matchesSlot(row.id));
+        }
+    }
+
+    /**
+     * For a trial that has no fault left. Matches that were only tried, and are hidden again, disturb nobody. Else each held exam
+     * would have all others of its course tried again.
+     */
+    void disturbForMatches() {
+        for (Matches each : matches.values()) {
+            boolean areMoved = each.wereHidden != visibility.isHeld(each.writer);
+            for (TrialRow item : List.copyOf(each.gathered)) {
+                if ((areMoved || item.isChanged()) && each.gathered.remove(item) && item.isOnlyGathered()) {
+                    disturbFor(item, item.before);
+                }
+            }
+            if (areMoved) {
+                each.slots.forEach(standing::disturbReaders);
+                each.slots.clear();
             }
         }
     }
@@ -202,30 +271,29 @@ final class Trial {
             visibility.forget(item.row);
         }
         for (TrialRow item : looked) {
-            boolean isChanged = item.see(visibility.view(item.row));
+            item.see(visibility.view(item.row));
             item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
-            if (!standing.isEmpty()) {
-                standing.disturbWriters(Footprint.slot(item.row.id));
-                disturbForGhosts(item.row);
-                if (isChanged) {
-                    disturbForChange(item);
-                }
+            if (!standing.isEmpty() && !item.isOnlyGathered()) {
+                disturbFor(item, item.previous());
             }
         }
         return looked;
     }
 
-    private void disturbForChange(TrialRow item) {
+    private void disturbFor(TrialRow item, Value @Nullable [] was) {
+        standing.disturbWriters(Footprint.slot(item.row.id));
+        visibility.matches().missingClaims(item.row).forEach(standing::disturbReaders);
+        disturbForGhosts(item.row);
         Rules rules = constraints.of(item.row.rel);
         for (Columns columns : rules.all()) {
-            if (columns.differ(item.previous(), item.now())) {
-                disturbReaders(columns, item.previous());
+            if (columns.differ(was, item.now())) {
+                disturbReaders(columns, was);
                 disturbReaders(columns, item.now());
             }
         }
         for (Reference reference : rules.parents()) {
-            if (reference.child().differ(item.previous(), item.now())
+            if (reference.child().differ(was, item.now())
                     && reference.child().of(item.now()) instanceof Value[] parent) {
                 standing.disturbWriters(Footprint.slot(reference.parent(), parent));
             }

@@ -25,6 +25,10 @@ final class TrialRow {
     boolean movesOthers;
     /** It was uncovered without a trial, and may have had a fault before. */
     boolean isUntested;
+    /** Whether events of it, or matches that it is gathered from, are being hidden or uncovered. */
+    boolean isWritten;
+
+    boolean isGathered;
 
     TrialRow(Row row, Value @Nullable [] before) {
         this.row = row;
@@ -46,18 +50,20 @@ final class TrialRow {
         return isUntested ? null : before;
     }
 
-    /** Returns whether that is a change. */
-    boolean see(Value @Nullable [] values) {
+    void see(Value @Nullable [] values) {
         previous = now;
         if (Arrays.equals(now, values)) {
-            return false;
+            return;
         }
         if (!Arrays.equals(now, before)) {
             between = new ArrayList<>(between);
             between.add(now);
         }
         now = values;
-        return true;
+    }
+
+    boolean isOnlyGathered() {
+        return isGathered && !isWritten;
     }
 
     boolean isChanged() {

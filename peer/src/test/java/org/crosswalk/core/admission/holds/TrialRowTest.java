@@ -14,8 +14,8 @@ class TrialRowTest {
     void aRowThatIsBackAsItWasHasNotChangedButRemembersWhatItHasBeen() {
         TrialRow item = new TrialRow(null, grade(7));
 
-        assertThat(item.see(grade(11))).isTrue();
-        assertThat(item.see(grade(7))).isTrue();
+        item.see(grade(11));
+        item.see(grade(7));
 
         assertThat(item.isChanged()).isFalse();
         assertThat(item.hasEverChanged()).isTrue();
@@ -27,7 +27,7 @@ class TrialRowTest {
     void equalValuesAreNoChange() {
         TrialRow item = new TrialRow(null, grade(7));
 
-        assertThat(item.see(grade(7))).isFalse();
+        item.see(grade(7));
         assertThat(item.hasEverChanged()).isFalse();
     }
 
