@@ -44,6 +44,8 @@ final class Draft {
 
     boolean isDeletedByAction;
     boolean isFilled;
+    /** It is an own row that does not show. */
+    boolean isHeld;
 
     /** An edit has named it. */
     boolean isNamed;

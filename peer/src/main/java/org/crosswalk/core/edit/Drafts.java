@@ -73,7 +73,7 @@ final class Drafts {
         return found;
     }
 
-    void open(Image base) {
+    Draft open(Image base) {
         Draft draft = add(base.rel(), base.values().clone());
         draft.base = base;
         for (int c = 0; c < draft.spelled.length; c++) {
@@ -86,6 +86,7 @@ final class Drafts {
                 draft.spelled[c] = shown.binding.local(base.winner(c).value());
             }
         }
+        return draft;
     }
 
     Draft add(Rel rel, Value[] values) {

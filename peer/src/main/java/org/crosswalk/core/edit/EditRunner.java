@@ -142,23 +142,33 @@ public final class EditRunner {
     @Nullable
     Draft find(Rel rel, List<Value> key) {
         Value[] values = new Value[key.size()];
-        Arrays.setAll(values, i -> resolve(key.get(i)));
+        // A column in which nothing is bound shows a placeholder for good.
+        Arrays.setAll(values, i -> rel.mayBeUnknown[rel.key[i]] ? resolve(rel, rel.key[i], key.get(i)) : key.get(i));
         List<Draft> found = drafts.find(key(rel), values);
+        if (found.isEmpty() && !Arrays.stream(values).allMatch(Value::isReal)) {
+            Arrays.setAll(values, i -> resolve(rel, rel.key[i], key.get(i)));
+            found = drafts.find(key(rel), values);
+        }
         return found.isEmpty() ? null : found.getFirst();
     }
 
-    private Value resolve(Value value) {
+    private Value resolve(Rel rel, int column, Value value) {
+        if (!(value instanceof Value.Placeholder)) {
+            return value;
+        }
         boolean isOldName = Unknown.NAMED.is(value)
                 && plan.owners.stream().allMatch(owner -> shown.row(owner, List.of(value)) == null);
         Value name = isOldName ? KeyedEdit.named(shown, value) : value;
-        return name.isReal() ? name : fills.getOrDefault(name, shown.binding.resolve(name));
+        Value meant = name.isReal() ? name : fills.getOrDefault(name, shown.binding.resolve(name));
+        return rel.table.columns().get(column).type().fitOrKeep(meant);
     }
 
     private Value[] widen(Rel rel, Map<Integer, Value> cells) {
         Value[] values = new Value[rel.width];
         Arrays.setAll(
                 values,
-                c -> resolve(cells.getOrDefault(c, rel.table.columns().get(c).defaultValue())));
+                c -> resolve(
+                        rel, c, cells.getOrDefault(c, rel.table.columns().get(c).defaultValue())));
         return values;
     }
 
@@ -175,7 +185,7 @@ public final class EditRunner {
                 && shown.row(rel, key) == null
                 && all.row(rel, key) instanceof Image held
                 && held.own() != null) {
-            drafts.open(held);
+            drafts.open(held).isHeld = true;
         }
         if (find(rel, key) instanceof Draft draft) {
             permission.toUpdate(rel, draft.values, draft.values, cells.keySet());
@@ -196,7 +206,9 @@ public final class EditRunner {
         permission.toInsert(rel, values, cells.keySet());
         requireFree(rel, values, null);
         pinChildren(rel, values);
-        cells.keySet().forEach(drafts.add(rel, values).typed::set);
+        Draft draft = drafts.add(rel, values);
+        draft.isNamed = true;
+        cells.keySet().forEach(draft.typed::set);
         for (Reference reference : constraints.of(rel).parents()) {
             Editor.require(
                     reference.parent().access().isKey()
@@ -222,7 +234,7 @@ public final class EditRunner {
     private void update(Draft draft, Map<Integer, Value> cells) {
         Value[] values = draft.values.clone();
         cells.forEach((column, typed) -> {
-            Value value = resolve(typed);
+            Value value = resolve(draft.rel, column, typed);
             boolean isKey = draft.rel.keyPlace[column] >= 0;
             boolean isReference = draft.rel.isReference[column];
             if (Unknown.BLANK.is(value) || ((isKey || isReference) && value.equals(values[column]))) {

@@ -2,6 +2,7 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
@@ -119,12 +121,46 @@ public final class Editor implements VisibleRows {
             if (change.rel.isBindings()
                     ? !counts(change, now.binding)
                     : change.kind != State.ERASE && !shows(change, rowOf(change, now), events)) {
-                return new Outcome.Refused(
-                        "would_not_show",
-                        change.rel.table.describe(change.rel.table.key(), change.row) + " would not show this edit");
+                return wouldNotShow(change.rel, change.row);
             }
         }
         return null;
+    }
+
+    /** Once it is uncovered. Mappings have also read what is hidden, so readers may lack a row that was named, or see another value than was typed. */
+    public Outcome.@Nullable Refused checkWhatReadersSee() {
+        Tables shown = visibility.tables();
+        return sheet.drafts().stream()
+                .filter(draft -> draft.isNamed && !draft.isDeleted && !draft.isHeld && !isSeen(draft, shown))
+                .findFirst()
+                .map(draft -> wouldNotShow(draft.rel, draft.key()))
+                .orElse(null);
+    }
+
+    private boolean isSeen(Draft draft, Tables shown) {
+        List<Value> spelled = EditRunner.pick(draft.spelled, draft.rel.key);
+        List<Value> item =
+                draft.base == null ? spelled : draft.base.parts().getFirst().key();
+        if (Arrays.equals(visibility.view(rows.get(draft.rel, item)), draft.values)) {
+            return true;
+        }
+        Image named = shown.row(draft.rel, draft.key());
+        Image row = named == null && (draft.isFilled || !draft.typed.isEmpty()) ? shown.row(draft.rel, spelled) : named;
+        return row != null && draft.typed.stream().allMatch(column -> mayShow(draft, column, row.values()[column]));
+    }
+
+    /** The transaction may itself go on to correct an id, or to give a value by a mapping. Any value beats a new row's NULL. */
+    private boolean mayShow(Draft draft, int column, Value shown) {
+        Value typed = draft.values[column];
+        boolean isReplaced = draft.base != null && shown.equals(draft.base.values()[column]);
+        return shown.equals(typed)
+                || typed instanceof Value.Placeholder
+                || (!isReplaced && (!typed.isReal() || draft.rel.mayBeUnknown[column] || plan.hasLocalMappings));
+    }
+
+    private static Outcome.Refused wouldNotShow(Rel rel, List<Value> key) {
+        return new Outcome.Refused(
+                "would_not_show", rel.table.describe(rel.table.key(), key) + " would not show this edit");
     }
 
     /** A fill that takes another row's id is left to the constraints. */

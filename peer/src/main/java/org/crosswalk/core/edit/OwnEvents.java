@@ -10,6 +10,7 @@ import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -162,7 +163,7 @@ final class OwnEvents {
                         part.key(),
                         State.EDIT,
                         new Claim(
-                                part.life().birth(),
+                                birthOf(draft.rel, part),
                                 null,
                                 List.of(),
                                 part.life().since(),
@@ -204,6 +205,9 @@ final class OwnEvents {
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
+                saw = draft.base == null
+                        ? saw
+                        : Tau.max(saw, saw(draft.base.cells().get(c)));
                 cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
             } else if (rel.keyPlace[c] < 0 && draft.base != null && draft.isMoved()) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
@@ -369,7 +373,7 @@ final class OwnEvents {
                 part.key(),
                 State.ERASE,
                 new Claim(
-                        part.life().birth(),
+                        birthOf(rel, part),
                         null,
                         List.of(),
                         saw,
@@ -377,6 +381,15 @@ final class OwnEvents {
                         saw.isNone() ? Claim.STAYS_HERE : 0,
                         Tau.NONE,
                         new Cell[0]));
+    }
+
+    /** Under a held delete, readers see a row as one with its successor. An edit is for the one that is still there. */
+    private Tau birthOf(Rel rel, Image.Piece seen) {
+        return rows.get(rel, seen.key()).state().live(rel) instanceof Life present
+                        && !present.births().has(seen.life().birth())
+                        && seen.life().births().has(present.birth())
+                ? present.birth()
+                : seen.life().birth();
     }
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {

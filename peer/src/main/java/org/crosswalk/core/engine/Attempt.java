@@ -70,8 +70,9 @@ final class Attempt {
         }
         hasApplied = true;
         result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));
-        Outcome.Refused unseen = editor.checkThatAllShows();
-        return unseen != null ? unseen : constraints.apply(arrival.main());
+        Outcome.Refused refusal = editor.checkThatAllShows();
+        refusal = refusal != null ? refusal : constraints.apply(arrival.main());
+        return refusal != null ? refusal : editor.checkWhatReadersSee();
     }
 
     Result result() {

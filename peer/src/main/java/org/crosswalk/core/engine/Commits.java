@@ -49,15 +49,16 @@ final class Commits {
             throw new TooLarge();
         }));
         Outcome.Refused refusal = null;
-        boolean isAccepted = false;
+        boolean isAccepted;
         try {
             refusal = attempt.run(submission, core.ids, core.holds::tryOwn);
             isAccepted = refusal == null;
         } catch (TooLarge _) {
-            core.holds.dropOwn();
+            isAccepted = false;
         }
         core.batch.paceBy(() -> {});
         if (!isAccepted) {
+            core.holds.dropOwn();
             attempt.undo(core.gate);
             core.batch.undo();
             return refusal;
