@@ -16,6 +16,10 @@ final class Entry {
     @Nullable
     Debt cause;
 
+    /** In place of a cause, for what goes back to a laptop of its own transaction. That waits for the answer while the laptop is there, and is never stuck. */
+    @Nullable
+    Debt awaitedBy;
+
     /** Its cause is still waiting to hear of it. */
     boolean isOpen;
 

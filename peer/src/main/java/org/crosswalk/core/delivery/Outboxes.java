@@ -160,6 +160,7 @@ public final class Outboxes {
         long seq = order.take(link, message, link.isBehind() && cause != null && !link.isLaptop && !isLaptop);
         Entry entry = trees.add(
                 link, seq, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
+        entry.awaitedBy = link.isLaptop && wave.origin() == link.peer && !entry.isRepair ? cause : null;
         mustSync = true;
         link.pace.noteQueued(entry.weight);
         if (entry.cause != null && entry.cause.from == null && !isLaptop && !entry.isRepair) {
@@ -172,7 +173,7 @@ public final class Outboxes {
         if (Message.isPaced(flags)) {
             pace(entry, changes);
         }
-        if (entry.cause == null && (link.isBehind() || link.unsent > MOST_UNSENT_IN_HEAP)) {
+        if (entry.cause == null && !entry.isOpen && (link.isBehind() || link.unsent > MOST_UNSENT_IN_HEAP)) {
             link.entries.remove(entry.seq);
         }
     }
@@ -275,10 +276,11 @@ public final class Outboxes {
     }
 
     private void setOpen(Entry entry, boolean isOpen) {
-        if (entry.isOpen != isOpen && entry.cause != null) {
+        Debt waiter = entry.cause != null ? entry.cause : entry.awaitedBy;
+        if (entry.isOpen != isOpen && waiter != null) {
             entry.isOpen = isOpen;
             entry.link.openEntries += isOpen ? 1 : -1;
-            count(entry.cause, isOpen ? 1 : -1, entry.weight);
+            count(waiter, isOpen ? 1 : -1, entry.weight);
         }
     }
 
