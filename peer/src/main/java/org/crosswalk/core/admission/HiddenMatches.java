@@ -193,8 +193,11 @@ public final class HiddenMatches {
         }
         Set<Event> exceptions = new HashSet<>(0);
         for (Hidden hidden : lessPreviewed(ofRow.values())) {
-            long shown = new Tally(batch, hidden.tally).total() - hidden.matches;
-            boolean hasMatch = shown > 0 || shown + endsOfHiddenMatches(hidden) > 0 || hasShownMember(row, hidden);
+            Tally tally = new Tally(batch, hidden.tally);
+            long shown = tally.total() - hidden.matches;
+            boolean hasMatch = shown > 0
+                    || (!isOfOneTransaction(tally) && shown + endsOfHiddenMatches(hidden) > 0)
+                    || hasShownMember(row, hidden);
             if (row.segments > 0 && (!hasMatch || !isKnownToShow(row, hidden))) {
                 rows.reach(row, Tau.NONE);
             }
@@ -217,6 +220,14 @@ public final class HiddenMatches {
             }
         }
         return left;
+    }
+
+    /** So is nearly every claim that is new. Only a small one is looked through. */
+    private static boolean isOfOneTransaction(Tally tally) {
+        List<Tally.Entry> first = tally.ever().limit(State.MOST_MEMBERS).toList();
+        return first.size() < State.MOST_MEMBERS
+                && (first.isEmpty()
+                        || first.getFirst().tau().isOfSameTxn(first.getLast().tau()));
     }
 
     /** The sum is too low by the ends that show although their starts do not. */

@@ -11,6 +11,7 @@ import org.crosswalk.model.value.Tau;
  * @param weighed the rows by whose events the culprit was chosen
  */
 record Fault(String reason, String message, Row row, Tau culprit, List<Row> weighed) {
+    private static final String FOLLOWS = "it cannot do without a transaction that is held";
     private static final String OUT_OF_ORDER = "an earlier transaction of its origin is held";
 
     /** In the order in which they are mended. */
@@ -24,11 +25,15 @@ record Fault(String reason, String message, Row row, Tau culprit, List<Row> weig
     }
 
     static Fault follower(Row row, Tau culprit) {
-        return new Fault("row_held", "it cannot do without a transaction that is held", row, culprit, List.of());
+        return new Fault("row_held", FOLLOWS, row, culprit, List.of());
     }
 
     static Fault overtaker(Row row, Tau culprit) {
         return new Fault("row_held", OUT_OF_ORDER, row, culprit, List.of());
+    }
+
+    boolean isOfFollower() {
+        return message.equals(FOLLOWS);
     }
 
     boolean isOfOrder() {

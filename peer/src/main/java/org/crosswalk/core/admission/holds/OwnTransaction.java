@@ -1,7 +1,10 @@
 package org.crosswalk.core.admission.holds;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
@@ -23,9 +26,12 @@ record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
             return new Outcome.Refused(
                     faults.getFirst().reason(), faults.getFirst().message());
         }
-        for (TrialRow item : standing.isEmpty() ? List.<TrialRow>of() : trial.rows()) {
+        Map<Tau, Boolean> tried = new HashMap<>();
+        Predicate<Tau> isCorrected =
+                held -> tried.computeIfAbsent(held, _ -> canBeLifted(held, finders.apply(FaultFinder.Purpose.LIFT)));
+        for (TrialRow item : standing.isEmpty() ? List.<TrialRow>of() : List.copyOf(trial.rows())) {
             for (Event edit : events(item.row, State.EDIT).toList()) {
-                if (refusalOfEdit(item.row, edit.body.birth()) instanceof Outcome.Refused refusal) {
+                if (refusalOfEdit(item.row, edit.body.birth(), isCorrected) instanceof Outcome.Refused refusal) {
                     return refusal;
                 }
             }
@@ -41,13 +47,13 @@ record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
      * An edit of a row whose own insert is held would not show, unless the transaction also corrects what that is held for.
      * One of a row whose own delete is held would show, and reach nobody.
      */
-    private Outcome.@Nullable Refused refusalOfEdit(Row row, Tau birth) {
+    private Outcome.@Nullable Refused refusalOfEdit(Row row, Tau birth, Predicate<Tau> isCorrected) {
         for (Life life : row.state().lives(row.rel)) {
             Tau own = (life.isLive() ? life.birth() : life.left()).txn();
             if (life.birth().equals(birth)
                     && own.origin() == stamp.origin()
                     && standing.get(own) instanceof Hold hold
-                    && !(life.isLive() && touchesCause(hold))) {
+                    && !(life.isLive() && isCorrected.test(own))) {
                 return new Outcome.Refused(
                         hold.reason(),
                         "%s was %s by %s, which is held: %s"
@@ -61,9 +67,10 @@ record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
         return null;
     }
 
-    private boolean touchesCause(Hold hold) {
-        return trial.rows().stream()
-                .anyMatch(item ->
-                        hold.table().equals(item.row.rel.table) && hold.key().equals(item.row.key));
+    private boolean canBeLifted(Tau held, FaultFinder finder) {
+        boolean isSound =
+                trial.without(held, () -> finder.first(trial.refresh()).isEmpty());
+        trial.refresh();
+        return isSound;
     }
 }

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -23,6 +26,9 @@ import org.crosswalk.model.value.Tau;
 
 /** Brings a trial to its end: holds and lifts until the rows have no fault, and stores the holds that are left. */
 final class Settlement {
+    private static final Comparator<Fault> BY_TEXT =
+            Comparator.comparing(Fault::reason).thenComparing(Fault::message);
+
     private final Rows rows;
     private final Visibility visibility;
     private final Constraints constraints;
@@ -36,6 +42,9 @@ final class Settlement {
     private final Map<Tau, List<Fault>> tried = new LinkedHashMap<>();
     /** Those that it has held and then lifted, since other holds made that needless. */
     private final Map<Tau, List<Fault>> needless = new HashMap<>();
+
+    /** What has last kept each of the others from being lifted. */
+    private final Map<Tau, Fault> kept = new HashMap<>();
 
     Settlement(
             Rows rows,
@@ -80,10 +89,12 @@ final class Settlement {
             List<Fault> faults = strictOrder.overtakers(tried.keySet(), uncovered);
             faults = faults.isEmpty() ? finders.apply(FaultFinder.Purpose.HOLD).first(trial.rows()) : faults;
             if (faults.isEmpty()) {
-                while (tried.size() > 1 && liftNeedless()) {}
+                while (tried.size() + needless.size() > 1 && liftNeedless()) {}
                 trial.disturbForMatches();
                 standing.putOffAllBut(mostHolds);
                 isSettled = !standing.isDisturbed();
+            } else if (faults.getFirst().isOfFollower()) {
+                holdFollowers(faults);
             } else {
                 hold(faults);
             }
@@ -91,6 +102,7 @@ final class Settlement {
         store();
         released.removeAll(tried.keySet());
         tried.clear();
+        kept.clear();
         needless.clear();
         return released;
     }
@@ -100,12 +112,30 @@ final class Settlement {
         List<Tau> all = new ArrayList<>(tried.keySet());
         all.addAll(removed);
         tried.clear();
+        kept.clear();
         needless.clear();
         trial.setHeld(all, false);
     }
 
+    /** One at a time, own ones first and then the oldest, since holding one may spare another. */
+    private void holdFollowers(List<Fault> faults) {
+        PriorityQueue<Fault> next =
+                new PriorityQueue<>(Comparator.comparing((Fault fault) -> visibility.isRemote(fault.culprit()))
+                        .thenComparing(Fault::culprit)
+                        .thenComparing(fault -> fault.row().id.bytes(), Arrays::compare));
+        next.addAll(faults);
+        while (next.poll() instanceof Fault fault) {
+            if (trial.take(fault.row()).follower.equals(fault.culprit())) {
+                hold(new ArrayList<>(List.of(fault)));
+                trial.refresh().stream()
+                        .filter(item -> item.follower.isSome())
+                        .forEach(item -> next.add(Fault.follower(item.row, item.follower)));
+            }
+        }
+    }
+
     private void hold(List<Fault> faults) {
-        faults.sort(Comparator.comparing(Fault::reason).thenComparing(Fault::message));
+        faults.sort(BY_TEXT);
         List<Tau> culprits = new ArrayList<>();
         for (Fault fault : faults) {
             checkState(fault.culprit().isSome(), "nobody to hold for: %s", fault.message());
@@ -154,6 +184,7 @@ final class Settlement {
         } else if (faults.getFirst().culprit().equals(writer)) {
             requireNonNull(tried.get(writer)).addFirst(faults.getFirst());
         }
+        kept.put(writer, Collections.min(faults, BY_TEXT));
         trial.setHeld(List.of(writer), true);
         trial.refresh();
         return false;
@@ -173,6 +204,10 @@ final class Settlement {
         Map<Integer, Tau> firstHeld = strictOrder.firstHeld(tried.keySet());
         Map<Tau, Footprint> causesOfFirst = new HashMap<>();
         tried.forEach((writer, faults) -> {
+            // The hold that it followed may have been lifted since.
+            if (faults.getFirst().isOfFollower() && kept.get(writer) instanceof Fault now && !now.isOfFollower()) {
+                faults.addFirst(now);
+            }
             Footprint footprint = footprint(writer, faults);
             // Under strict_order, a later one that was held sooner may be what keeps back the first one's correction.
             if (firstHeld.get(writer.origin()) instanceof Tau first

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
@@ -167,6 +168,18 @@ final class Trial {
         writers.forEach(writer -> visibility.setHeld(writer, isHeld, parts(writer)));
     }
 
+    /** Lifts a hold for one test. It stands again also if an own transaction is broken off meanwhile. */
+    boolean without(Tau held, BooleanSupplier test) {
+        setHeld(List.of(held), false);
+        try {
+            boolean result = test.getAsBoolean();
+            setHeld(List.of(held), true);
+            return result;
+        } finally {
+            visibility.setHeld(held, true, parts(held));
+        }
+    }
+
     /** Before a part is hidden or uncovered. Its archived events come back, since the readers' checkpoint depends on them. */
     private void touch(Part part, boolean isToBeHidden) {
         for (Key id : part.rows()) {
@@ -223,18 +236,19 @@ final class Trial {
      * would have all others of its course tried again.
      */
     void disturbForMatches() {
+        Set<TrialRow> gathered = new LinkedHashSet<>();
+        Set<Long> slots = new LinkedHashSet<>();
         for (Matches each : matches.values()) {
             boolean areMoved = each.wereHidden != visibility.isHeld(each.writer);
-            for (TrialRow item : List.copyOf(each.gathered)) {
-                if ((areMoved || item.isChanged()) && each.gathered.remove(item) && item.isOnlyGathered()) {
-                    disturbFor(item, item.before);
-                }
-            }
+            each.gathered.stream().filter(item -> areMoved || item.isChanged()).forEach(gathered::add);
+            each.gathered.removeIf(gathered::contains);
             if (areMoved) {
-                each.slots.forEach(standing::disturbReaders);
+                slots.addAll(each.slots);
                 each.slots.clear();
             }
         }
+        gathered.stream().filter(TrialRow::isOnlyGathered).forEach(item -> disturbFor(item, item.before));
+        slots.forEach(standing::disturbReaders);
     }
 
     /** It changes nothing in a row that stands for an id, so all that mention the id stay as they are. */
