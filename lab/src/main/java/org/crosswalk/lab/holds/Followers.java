@@ -77,7 +77,9 @@ record Followers(Reading reading) {
         }
         return reading.whole()
                 .inputs()
-                .filter(input -> input.tau().origin() != reading.plan().self && !reading.isHeld(input))
+                .filter(input -> input.tau().origin() != reading.plan().self
+                        && !reading.isHeld(input)
+                        && !reading.isHeld(input.tau()))
                 .filter(this::isRead)
                 .collect(Collectors.groupingBy(input -> input.tau().txn(), TreeMap::new, Collectors.toList()));
     }

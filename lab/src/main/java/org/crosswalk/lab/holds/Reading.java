@@ -76,9 +76,10 @@ final class Reading {
     }
 
     boolean isHeld(Input input) {
-        return isHeld(input.tau())
-                || held.contains(Writer.of(input, plan()))
-                || strictAuthor(input).filter(this::isHeld).isPresent();
+        return input.body().canBeHeld()
+                && (isHeld(input.tau())
+                        || held.contains(Writer.of(input, plan()))
+                        || strictAuthor(input).filter(this::isHeld).isPresent());
     }
 
     boolean isStrict(Tau txn) {

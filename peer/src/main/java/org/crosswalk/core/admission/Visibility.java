@@ -156,6 +156,7 @@ public final class Visibility implements Rows.Hiding, World {
 
     public boolean isHeld(Event event) {
         return hasHolds()
+                && event.body.canBeHeld()
                 && (isHeld(writer(event))
                         || (!event.counted
                                 && strictInsert(event.kind, event.body) instanceof Tau insert

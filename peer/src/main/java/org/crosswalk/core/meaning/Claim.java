@@ -53,6 +53,8 @@ public record Claim(
     static final int DEDUCED = 64;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
+    /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
+    static final int LOOKED_UP = 4096;
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
@@ -129,6 +131,11 @@ public record Claim(
             }
         }
         return parts;
+    }
+
+    /** Whether an event of this claim is hidden when its transaction is held. */
+    public boolean canBeHeld() {
+        return !is(LOOKED_UP);
     }
 
     /** Whether readers can see what it gives. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -53,9 +54,13 @@ final class Directory {
     }
 
     private @Nullable Cell remembered(List<Given> said, int column) {
+        return rememberedClaim(said, column) instanceof Claim claim ? claim.cell(column) : null;
+    }
+
+    private @Nullable Claim rememberedClaim(List<Given> said, int column) {
         for (Given given : said) {
             if (given.head() == Plan.SCOUT && given.source() == speaker.source(column)) {
-                return given.claim().cell(column);
+                return given.claim();
             }
         }
         return null;
@@ -117,7 +122,7 @@ final class Directory {
             formerIds.add(entry.value());
         }
         if (entries != null) {
-            speaker.bind(plan.self, code, Binding.ID, entries, speaker.source(Binding.ID));
+            bind(code, Binding.ID, entries, () -> !(state.live(rel) instanceof Life life && life.isMoved()));
         }
         return id;
     }
@@ -227,13 +232,27 @@ final class Directory {
             Cell found = unbound.binding
                     .offer(holder.support().support().with(idOf(holder), Cell.Kind.ENTERED))
                     .seeing(holder.life().birth);
-            speaker.bind(
-                    plan.self,
-                    id,
-                    Binding.FOUND,
-                    own == null ? found : asKnownBy(found, own, holder),
-                    speaker.source(Binding.FOUND));
+            Image named = holder;
+            bind(id, Binding.FOUND, own == null ? found : asKnownBy(found, own, holder), () -> isNewTo(named, id));
         }
+    }
+
+    /** Whether an id has had no row before this transaction, while the holder had its name already. */
+    private boolean isNewTo(Image holder, Value id) {
+        Tables before = new Tables(plan, world.before(speaker.txn), true);
+        return lastName(before, id) == null
+                && before.row(rel, List.of(idOf(holder))) instanceof Image earlier
+                && nameOf(earlier).equals(nameOf(holder));
+    }
+
+    /** What is bound only because this key is claimed for the first time is {@link Claim#LOOKED_UP}, until it changes. */
+    private void bind(Value placeholder, int column, Cell to, BooleanSupplier isOnlyClaimed) {
+        Claim last = rememberedClaim(speaker.memory, column);
+        State earlier = world.before(speaker.txn).sibling(rel, speaker.key);
+        boolean isLookedUp = last != null
+                ? !last.canBeHeld() && to.equals(last.cell(column))
+                : earlier.name() == null && earlier.lives(rel).isEmpty() && isOnlyClaimed.getAsBoolean();
+        speaker.bind(plan.self, placeholder, column, to, speaker.source(column), isLookedUp ? Claim.LOOKED_UP : 0);
     }
 
     /** A peer that both rows have come from finds by itself that they are one. If it were told, that echo would outlive its reason. */

@@ -237,6 +237,10 @@ public final class Speaker {
     }
 
     void bind(int peer, Value placeholder, int column, Cell to, int source) {
+        bind(peer, placeholder, column, to, source, 0);
+    }
+
+    void bind(int peer, Value placeholder, int column, Cell to, int source, int flags) {
         Cell[] cells = new Cell[Binding.WIDTH];
         cells[column] = to;
         give(new Given(
@@ -246,7 +250,7 @@ public final class Speaker {
                 List.of(),
                 column,
                 source,
-                Claim.patch(Binding.BIRTH, 0, cells)));
+                Claim.patch(Binding.BIRTH, flags, cells)));
     }
 
     /** @param isShown whether a match selects the value now, and has not only done so before */

@@ -259,7 +259,7 @@ final class Blame {
 
     /** None if it does not show. For a counted claim it is the worst, or the first, of those who have added matches, or removed them. */
     private Tau writer(Row item, Event event, boolean adds, boolean isFirst) {
-        if (event.counted ? event.kind != State.START : !visibility.shows(event)) {
+        if (event.counted ? event.kind != State.START : !visibility.shows(event) || !event.body.canBeHeld()) {
             return Tau.NONE;
         } else if (!event.counted) {
             return visibility.writer(event);

@@ -240,7 +240,12 @@ final class Settlement {
 
         Set<Key> gathered = new HashSet<>();
         for (Part part : trial.parts(writer)) {
-            part.rows().forEach(id -> addWithRelated(rows.get(id), footprint));
+            part.rows().stream()
+                    .map(rows::get)
+                    .filter(row -> row.segments > 0
+                            || row.events.isEmpty()
+                            || row.events.stream().anyMatch(event -> event.body.canBeHeld()))
+                    .forEach(row -> addWithRelated(row, footprint));
             part.counts().forEach(count -> addMatches(count, faults, footprint, gathered));
         }
         for (Fault fault : faults) {
