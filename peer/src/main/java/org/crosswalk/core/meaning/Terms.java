@@ -173,9 +173,8 @@ final class Terms {
         Encoder parts = new Encoder().signed(-1 - rule.number).number(rule.placeOfInvention(slot));
         List<Atom> head = rule.mapping.head();
         Recursion recursion = speaker.plan.atlas.recursion;
-        int mark = rule.targets.stream().anyMatch(one -> recursion.isAround(one.table))
-                ? recursion.inventions.mark(rule, slot)
-                : Inventions.FINITE;
+        boolean isAround = rule.targets.stream().anyMatch(one -> recursion.isAround(one.table));
+        int mark = isAround ? recursion.inventions.mark(rule, slot) : Inventions.FINITE;
         List<Value> shared = rule.sharedKey(slot).stream().map(this::spelled).toList();
         boolean isShared = !shared.isEmpty() && !shared.contains(Value.NULL);
         // An old name has no room for a mark, without which an endless cycle is not cut.
@@ -183,7 +182,7 @@ final class Terms {
         if (rule.isInAKey(slot)) {
             if (isShared) {
                 parts.tuple(shared);
-            } else if (recursion.deduces(target.id)) {
+            } else if (recursion.deduces(target.id) || (isAround && standsForAnInvention(slot))) {
                 requireNonNull(rule.frontiers().get(slot)).forEach(known -> parts.value(spelled(known)));
             } else {
                 List<Integer> sources = rule.sourcesOf(slot);
@@ -213,6 +212,13 @@ final class Terms {
         }
         return (uses > 1 || isCopied || rule.owner(slot) == null ? Unknown.SHARED : Unknown.BLANK)
                 .of(speaker.plan.tags, parts, mark);
+    }
+
+    /** A recursion forgets routes. An id for each row with an invented key would there make the next such row, without end. */
+    private boolean standsForAnInvention(int slot) {
+        return rule.sourcesOf(slot).stream()
+                .flatMap(atom -> match.rows()[atom].parts().getFirst().key().stream())
+                .anyMatch(value -> Unknown.markOf(value) != 0);
     }
 
     private Value spelled(int slot) {

@@ -61,7 +61,7 @@ public final class Recursion {
         turning.forEach(target -> tables.or(cycleOf(target.table, far)));
         for (Target target : plain) {
             if (tables.get(target.table)) {
-                paced.set(target.id);
+                paced.set(target.id, !isKeyedByAValue(target));
                 if (turning.contains(target) || (statesFacts(target) && !isCopy(target))) {
                     target.rule.targets.stream()
                             .filter(head -> head == target
@@ -184,6 +184,14 @@ public final class Recursion {
     private static boolean statesFacts(Target target) {
         return (invents(target.rule) ? target.rule.targets : List.of(target))
                 .stream().allMatch(head -> head.atom.table().key().size() == head.formulas.length);
+    }
+
+    /** A value can be replaced, also by what comes round. So such a head can contradict itself, and must not try for ever. */
+    private static boolean isKeyedByAValue(Target target) {
+        return target.key.stream()
+                .map(slot -> target.spots[slot])
+                .anyMatch(
+                        spot -> !target.rule.body.get(spot.atom()).table().key().contains(spot.column()));
     }
 
     private static boolean isCopy(Target target) {
