@@ -55,14 +55,9 @@ record Derivation(
         }
         List<Cell> cells = row.cells().get(spot.column());
         if (spot.atom() == target.anchor
-                && row.rel().naming != null
                 && row.parts().size() > 1
-                && cells.getFirst().verb() == Cell.Verb.UPDATE
-                && Arrays.stream(row.rel().naming).anyMatch(column -> column == spot.column())
-                && new Tables(speaker.plan, tables.world, true)
-                                .row(row.rel(), witness.part().key())
-                        instanceof Image alone) {
-            // Rows that are one by their names each keep their own, so that they part everywhere when one is renamed.
+                && row.rel().isName(spot.column())
+                && alone(row.rel(), cells) instanceof Image alone) {
             cells = alone.cells().get(spot.column());
         }
         if (cells.size() > 1 && !target.choosers.get(spot.atom()).isEmpty()) {
@@ -70,6 +65,20 @@ record Derivation(
             cells.addFirst(row.face(spot.column()));
         }
         return cells;
+    }
+
+    /**
+     * Rows that are one by their names each keep their own, unless it is corrected, which gives null. So a real id sends no name round,
+     * and the rows part everywhere when one is renamed.
+     */
+    private @Nullable Image alone(Rel rel, List<Cell> name) {
+        return switch (name.getFirst().verb()) {
+            case INSERT -> Merge.of(rel, witness.part().key(), witness.part().life());
+            case UPDATE ->
+                new Tables(speaker.plan, tables.world, true)
+                        .row(rel, witness.part().key());
+            case CORRECTION -> null;
+        };
     }
 
     /** The value that counts in a cell: a loser if one is put in its place, else the winner. */

@@ -79,7 +79,7 @@ final class News {
             if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
                 speaker.observer.empties(target, result.cause());
             }
-            boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula);
+            boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula) && !repeatsName(cell, formula);
             boolean takesBack = result.isOnlyStated()
                     && standing.get(to) instanceof Cell sent
                     && !sent.value().equals(cell.value())
@@ -133,7 +133,14 @@ final class News {
         return atlas.naming(target.table) instanceof List<Integer> naming && naming.contains(formula.column());
     }
 
-    /** A correction stays addressed to the row that it was first sent to. */
+    /** A row that returns only because it has the name of one from there has nothing to say of that name. */
+    private boolean repeatsName(Cell cell, Target.Formula formula) {
+        return cell.isInsert()
+                && target.identity.contains(formula.column())
+                && derivation.row(target.anchor).parts().size() > 1
+                && !Derivation.hasBeenThere(target, witness);
+    }
+
     private static boolean wentElsewhere(Cell cell, Address to, Map<Address, Cell> standing) {
         boolean wentElsewhere = false;
         for (Map.Entry<Address, Cell> sent : standing.entrySet()) {
