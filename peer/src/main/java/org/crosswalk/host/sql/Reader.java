@@ -7,7 +7,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.crosswalk.host.sql.QueryException.Reason;
 import org.crosswalk.host.sql.layout.Cells;
 import org.crosswalk.host.sql.layout.SqlType;
@@ -40,7 +42,7 @@ final class Reader implements AutoCloseable {
     private final SQLiteConnection connection;
     private final Callbacks callbacks;
     private long answerBytes;
-    private boolean overlaid;
+    private Set<String> overlaid = Set.of();
     private BooleanSupplier mustGiveWay = () -> false;
 
     Reader(Path file, Checksums checksums, Peer peer) throws SQLException {
@@ -57,7 +59,7 @@ final class Reader implements AutoCloseable {
     void begin(long step, BooleanSupplier givesWay) throws SQLException {
         mustGiveWay = givesWay;
         answerBytes = 0;
-        overlaid = false;
+        overlaid = Set.of();
         connection.setAutoCommit(false);
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, Integer.MAX_VALUE);
         if (SqliteWriter.step(connection) < step) {
@@ -66,7 +68,7 @@ final class Reader implements AutoCloseable {
     }
 
     void end() throws SQLException {
-        if (overlaid) {
+        if (!overlaid.isEmpty()) {
             connection.rollback();
         }
         connection.setAutoCommit(true);
@@ -85,7 +87,7 @@ final class Reader implements AutoCloseable {
             Deadline deadline,
             Results results)
             throws SQLException, IOException {
-        overlaid = !pending.isEmpty();
+        overlaid = pending.stream().map(change -> change.table().name()).collect(Collectors.toSet());
         Overlay.lay(connection, pending);
         for (int i = 0; i < statements.size(); i++) {
             String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
@@ -113,7 +115,7 @@ final class Reader implements AutoCloseable {
     private void answer(String sql, @Nullable Rights rights, Deadline deadline, Results results)
             throws SQLException, IOException {
         requireTime(deadline);
-        TranslatedQuery query = new TranslatedQuery(sql, peer, rights, () -> requireTime(deadline));
+        TranslatedQuery query = new TranslatedQuery(sql, peer, rights, overlaid, () -> requireTime(deadline));
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
         execute(query, deadline, true, results);

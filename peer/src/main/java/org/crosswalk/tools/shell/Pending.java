@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.host.sql.syntax.StatementException;
@@ -41,6 +43,9 @@ final class Pending {
 
     /** By the table's name: why its rows are not known until the commit. */
     private final Map<String, String> closed = new HashMap<>();
+
+    /** For the tables of which the token may read only some columns. */
+    private final Map<String, List<String>> readable = new HashMap<>();
 
     private boolean editsQueriedTable;
 
@@ -128,7 +133,28 @@ final class Pending {
 
     /** They make the peer refuse the edits if a row has changed since it was read. */
     List<Edit> expects() {
-        return reads.expects();
+        return reads.expects().stream().map(this::withinRights).toList();
+    }
+
+    void noteReadable(Table table, List<String> columns) {
+        if (columns.size() < table.columns().size()) {
+            readable.put(table.name(), columns);
+        }
+    }
+
+    private Edit withinRights(Edit edit) {
+        return edit instanceof Edit.Expect(var table, var key, var cells, var orMerge)
+                        && cells != null
+                        && readable.get(table.name()) instanceof List<String> names
+                ? new Edit.Expect(
+                        table,
+                        key,
+                        Maps.filterKeys(
+                                cells,
+                                column -> names.contains(
+                                        table.columns().get(column).name())),
+                        orMerge)
+                : edit;
     }
 
     /** With their expects. */
@@ -188,12 +214,13 @@ final class Pending {
             throws IOException {
         List<List<Value>> found = new ArrayList<>();
         for (List<List<Value>> some : Iterables.partition(values, Math.max(1, VALUES_IN_QUERY / columns.size()))) {
-            String query = "SELECT " + SqlText.columns(table) + " FROM " + SqlText.name(table.name()) + " WHERE ("
+            String query = "SELECT * FROM " + SqlText.name(table.name()) + " WHERE ("
                     + SqlText.columns(table, columns) + ") IN "
                     + some.stream().map(SqlText::row).collect(joining(", ", "(", ")"));
-            for (List<Value> row : remote.query(query, pending).rows()) {
+            Answer answer = remote.query(query, pending);
+            for (List<Value> row : answer.rows()) {
                 found.add(
-                        List.copyOf(Writes.cells(table, Writes.all(table), row).values()));
+                        List.copyOf(Writes.ofStar(table, answer.columns(), row).values()));
             }
         }
         return found;

@@ -106,7 +106,7 @@ public final class Writes {
                 update.assignment().stream()
                         .map(assignment -> Syntax.unquoted(assignment.name()))
                         .toList());
-        StringBuilder results = new StringBuilder(SqlText.columns(table));
+        StringBuilder results = new StringBuilder("*");
         List<Integer> renumbered = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
             SqlParser.ExprContext value = update.assignment(i).expr();
@@ -116,11 +116,16 @@ public final class Writes {
                 renumbered.add(columns.get(i));
             }
         }
-        int width = table.columns().size();
+
         List<Pending.Change> changes = new ArrayList<>();
-        List<List<Value>> rows = query(select(results.toString(), update.table(), update.expr()), update);
+        Answer answer = query(List.of(select(results.toString(), update.table(), update.expr())), update)
+                .getFirst();
+        int width = answer.columns().size() - columns.size();
+        List<String> readable = answer.columns().subList(0, width);
+        pending.noteReadable(table, readable);
+        List<List<Value>> rows = answer.rows();
         for (List<Value> found : rows) {
-            Map<Integer, Value> seen = cells(table, all(table), found.subList(0, width));
+            Map<Integer, Value> seen = ofStar(table, readable, found);
             List<Value> old = List.copyOf(seen.values());
             Map<Integer, Value> cells = cells(table, columns, found.subList(width, found.size()));
             refuseUnknowable(table, cells);
@@ -217,6 +222,17 @@ public final class Writes {
     private static String select(String results, SqlParser.TableContext from, SqlParser.@Nullable ExprContext where) {
         return "SELECT " + results + " FROM " + Syntax.source(from)
                 + (where == null ? "" : " WHERE " + Syntax.source(where));
+    }
+
+    /** A star stands for the columns that the token may read. The others count as NULL. */
+    static Map<Integer, Value> ofStar(Table table, List<String> names, List<Value> values) {
+        return cells(
+                table,
+                all(table),
+                table.columns().stream()
+                        .map(column -> names.indexOf(column.name()))
+                        .map(place -> place < 0 ? Value.NULL : values.get(place))
+                        .toList());
     }
 
     public static Map<Integer, Value> cells(Table table, List<Integer> columns, List<Value> values) {

@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.StringJoiner;
 import org.crosswalk.host.definition.RightsReader;
+import org.crosswalk.host.sql.translate.Callbacks;
 import org.crosswalk.host.sql.translate.TranslatedQuery;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
@@ -72,11 +73,29 @@ class PermittedRowsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CAST(name AS INTEGER) FROM student WHERE name IN ('17', 'Bo')",
+                "SELECT CAST(name AS INTEGER) AS n FROM student WHERE name IN ('17', 'Bo') AND n = 17",
+                "SELECT n FROM (SELECT name, CAST(name AS INTEGER) AS n FROM student) s WHERE name IN ('17', 'Bo') AND n = 17",
+                "SELECT name FROM student WHERE name IN ('17', 'Bo') GROUP BY name HAVING CAST(name AS INTEGER) = 17"
+            })
+    void norIsAResultThatBecomesACondition(String query) throws IOException {
+        assertThat(ask("lower(faculty) = 'law' AND born < '2020-01-01'", query)).isEqualTo("17");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"id = 7", "name IN ('a', 'b')"})
     void anIndexFindsHerRows(String condition) throws SQLException {
-        String sql = new TranslatedQuery("SELECT * FROM student", FakeEngine.NORTH, rights(condition), () -> {}).sql();
+        requireIndex(condition, "SELECT * FROM student");
+        requireIndex("lower(faculty) = 'law'", "SELECT upper(name) FROM student WHERE " + condition);
+    }
+
+    private static void requireIndex(String condition, String query) throws SQLException {
+        String sql = new TranslatedQuery(query, FakeEngine.NORTH, rights(condition), () -> {}).sql();
         try (Connection connection = new SQLiteConfig().createConnection("jdbc:sqlite:" + folder.resolve("tables.db"));
                 Statement statement = connection.createStatement()) {
+            var _ = new Callbacks(connection);
             StringBuilder plan = new StringBuilder();
             for (ResultSet rows = statement.executeQuery("EXPLAIN QUERY PLAN " + sql); rows.next(); ) {
                 plan.append(rows.getString("detail")).append('\n');

@@ -130,6 +130,10 @@ public final class Layout {
         return replace(pending(table), table.columns().size());
     }
 
+    public static String isPending(Table table) {
+        return "(%s) IN (SELECT %<s FROM %s)".formatted(columns(table.key()), pending(table));
+    }
+
     public static String hide(Table table) {
         return replace(hidden(table), table.key().size());
     }

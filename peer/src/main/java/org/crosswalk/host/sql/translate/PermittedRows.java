@@ -16,16 +16,20 @@ import org.crosswalk.model.value.Junction;
 import org.crosswalk.model.value.Operator;
 import org.crosswalk.model.value.Value;
 
-/** The subquery that stands for a table in a person's queries: the rows and cells that she may read. */
-record PermittedRows(TableRights rights, Program program) {
+/**
+ * The subquery that stands for a table in a person's queries: the rows and cells that she may read.
+ *
+ * @param hasPending whether she has sent rows of it with the query. Those are hers, though she cannot give the hidden cells that make them so
+ */
+record PermittedRows(TableRights rights, Program program, boolean hasPending) {
     /** SQLite bounds the depth of an expression, and each OR adds a level. */
     private static final int MOST_OPERANDS = 100;
 
     /**
-     * If it hides rows, it is kept apart from the query around it. SQLite could otherwise try the person's own conditions first, and one that
+     * If it is merged with the query around it, SQLite may try the person's own conditions first, and so use an index for them. But one that
      * fails on a hidden row would give it away.
      */
-    String sql() {
+    String sql(boolean mayBeMerged) {
         List<Right> all = rights.reading(rights.table().key().getFirst());
         List<String> cells = new ArrayList<>();
         for (int column : rights.readable()) {
@@ -36,7 +40,7 @@ record PermittedRows(TableRights rights, Program program) {
             cells.add(cell + " AS " + Layout.column(cells.size()));
         }
         return "(SELECT " + String.join(", ", cells) + " FROM " + Layout.name(rights.table())
-                + (isAlways(all) ? "" : " WHERE " + anyOf(all) + Subquery.KEPT_APART) + ")";
+                + (isAlways(all) ? "" : " WHERE " + anyOf(all) + (mayBeMerged ? "" : Subquery.KEPT_APART)) + ")";
     }
 
     private static boolean isAlways(List<Right> some) {
@@ -46,7 +50,7 @@ record PermittedRows(TableRights rights, Program program) {
     private String anyOf(List<Right> some) {
         return some.stream()
                 .map(right -> ofEqualities(right.condition()).orElseGet(() -> calledBack(right)))
-                .collect(joining(" OR "));
+                .collect(joining(" OR ", "", hasPending ? " OR " + Layout.isPending(rights.table()) : ""));
     }
 
     /** SQLite can use an index for these, and its equality of texts and of integers is ours. */

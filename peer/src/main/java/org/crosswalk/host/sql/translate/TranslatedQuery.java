@@ -1,6 +1,7 @@
 package org.crosswalk.host.sql.translate;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.host.sql.layout.Layout;
 import org.crosswalk.host.sql.layout.SqlType;
@@ -27,12 +28,18 @@ public final class TranslatedQuery {
 
     /** The same for a query that sees only what the rights allow, if there are any. It ends with whatever the checkpoint throws, while it is translated or run. */
     public TranslatedQuery(String text, Peer peer, @Nullable Rights rights, Runnable checkpoint) {
+        this(text, peer, rights, Set.of(), checkpoint);
+    }
+
+    /** The same on a connection that has pending rows of some tables. */
+    public TranslatedQuery(String text, Peer peer, @Nullable Rights rights, Set<String> overlaid, Runnable checkpoint) {
         SqlParser.QueryContext syntax = Syntax.query(text);
         program = new Program(syntax.stop.getTokenIndex() + 1, checkpoint);
         try {
             query = TranslationLimit.within(
                     checkpoint,
-                    () -> new Queries(program, new Scope(null, List.of(), sources(peer, rights))).query(syntax));
+                    () -> new Queries(program, new Scope(null, List.of(), sources(peer, rights, overlaid, syntax)))
+                            .query(syntax));
         } catch (UnknownNameException unknown) {
             if (rights != null) {
                 refuseIfHidden(unknown, peer, rights);
@@ -60,13 +67,22 @@ public final class TranslatedQuery {
         return Math.max(1, program.buffers());
     }
 
-    private List<Scope.Source> sources(Peer peer, @Nullable Rights rights) {
+    private List<Scope.Source> sources(
+            Peer peer, @Nullable Rights rights, Set<String> overlaid, SqlParser.QueryContext syntax) {
+        boolean isPlain = rights != null && PlainFilters.areAllOf(syntax);
         return rights == null
                 ? peer.tables().values().stream()
                         .map(table -> source(table, Layout.name(table)))
                         .toList()
                 : rights.tables().values().stream()
-                        .map(ofTable -> source(ofTable.narrowed(), new PermittedRows(ofTable, program).sql()))
+                        .map(ofTable -> source(
+                                ofTable.narrowed(),
+                                new PermittedRows(
+                                                ofTable,
+                                                program,
+                                                overlaid.contains(
+                                                        ofTable.table().name()))
+                                        .sql(isPlain)))
                         .toList();
     }
 
