@@ -595,6 +595,7 @@ components:
         peer: {type: string}
         may_write: {type: boolean, description: Whether the token of this request may commit edits.}
         user: {type: string, description: The person whose token it is.}
+        people: {type: string, description: "For a token of the peer itself: changes whenever a person is added or removed."}
         deletes_accepted_by: {$ref: "#/components/schemas/Names"}
         tables:
           type: array
@@ -605,6 +606,8 @@ components:
               name: {type: string}
               key: {$ref: "#/components/schemas/Names"}
               may_write: {type: boolean, description: Only for a person. Whether she may write any of it.}
+              may_insert: {type: boolean, description: Only for a person.}
+              may_delete: {type: boolean, description: Only for a person.}
               uniques: {type: array, items: {$ref: "#/components/schemas/Names"}}
               foreign_keys:
                 type: array
@@ -626,6 +629,7 @@ components:
                     name: {type: string}
                     type: {type: string}
                     not_null: {type: boolean}
+                    may_write: {type: boolean, description: Only for a person.}
                     default: {$ref: "#/components/schemas/Value"}
                     generated: {enum: [identity, identity_always, uuid, now, today]}
         peers: {$ref: "#/components/schemas/Names"}

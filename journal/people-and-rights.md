@@ -29,15 +29,24 @@ Reading the editor showed four ways round a plain check of before and after:
 The engine's messages may quote any row: a broken `CHECK` prints its columns, and a hold's message is about whichever row of its transaction broke a rule. Filtering text is not safe, so they are replaced, but for a short list of codes.
 
 `write exam(grade)` could be read as allowing inserts that give only a grade. We chose the narrower reading: the key must be listed too.
-Undo is refused, since the log does not yet say whose a transaction was.
+An undo must be of her own transaction, and its rows are checked before and after too, since her name may have been given fewer rights meanwhile.
 
 ## Reads
 
 Each table becomes a subquery. If SQLite merged that into the clerk's query, it could try her `CAST(name AS INTEGER)` on a hidden row first, and the error would quote the name. So the subquery ends in an `OFFSET`,
-which SQLite never merges. The price is that her own `WHERE` uses no index.
+which SQLite never merges. The price is that her own `WHERE` uses no index, so the `OFFSET` is left out where her conditions only compare, and cannot fail (`PlainFilters`).
 The condition is not translated a second time by the SQL translator, whose rules for errors and placeholders differ: SQLite calls back into the same `Right.isMetBy`. Only equalities of texts and integers are written as SQL, so that an index finds her rows.
 
-Without the `OFFSET`, `PermittedRowsTest` fails with "'Bo' is not a number", of a hidden row. The speed of a person's queries and edits has not been measured.
+Without the `OFFSET`, `PermittedRowsTest` fails with "'Bo' is not a number", of a hidden row. On 300,000 students of whom half are hers, over HTTP on a busy machine, 15 alternating runs, median and worst in ms.
+The last column wraps the same query in a subquery, which keeps the `OFFSET`.
+
+| query | the peer's token | hers | hers, kept apart |
+|---|---|---|---|
+| one student by id | 5.3, 8.2 | 4.6, 6.9 | 32, 51 |
+| one student joined with her exams | 4.8, 15 | 5.2, 11 | 74, 81 |
+| a page of 50 from the middle | 4.6, 6.2 | 5.0, 7.5 | 43, 67 |
+
+`sql` sends a transaction's earlier rows with each query, and a clerk cannot give their hidden cells. Taking those from the stored row would let her try out values against a hidden one. So a row that she sends counts as hers.
 
 ## Streams
 
@@ -48,9 +57,16 @@ A step has each row's new values and not its old ones. For `where faculty = 'Law
 | Send every such removal | Gives away the key of each hidden row that changes |
 | Send none | Her mirror keeps rows that have gone |
 | Store old values in steps | A new stored format, and more bytes for everybody. It would also allow resuming, and is the better way once history needs old values too |
-| **Keep the keys that she sees, for each stream** | Chosen. It needs a query at the start and a bound, and cannot resume in the past |
+| **Keep the keys that she sees, for each stream** | Chosen. It needs a query at the start and a bound. To resume, it asks the history of each changed row that does not show to her whether it ever did |
 
-`why` and holds have the same trouble with values that do not show, and are complete only where the key decides.
+`why` has the same trouble with values that do not show, and is complete only where no cell of the condition has had another value.
+
+## Renames and copies of the folder
+
+Rights first went by name, so swapping two columns' names gave a clerk the other. Each person now has the edition whose names her rights use.
+
+`user remove` in a copy of the folder said "Removed". The peer's note of its process and folder would have told most copies, but would also have refused the right folder when the peer runs in a container.
+So the command asks the peer for a hash of its people.
 
 ## Laptops
 

@@ -140,7 +140,7 @@ export function editRow(network, table, row, done) {
   controls.append(...fields.map(({element}) => element), html('footer', {}, outcome, html('div', {class: 'bar'},
     html('button', {class: 'primary'}, 'Save'),
     button('Cancel', () => dialog.close()),
-    row && button('Delete', () => attempt(remove), {class: 'danger'}))));
+    row && table.may_delete !== false && button('Delete', () => attempt(remove), {class: 'danger'}))));
   const dialog = html('dialog', {onclose}, form({}, () => attempt(save),
     html('h1', {}, row ? [`${table.name}: `, subject] : `New row in ${table.name}`),
     note('Shift+Enter starts a new line.',

@@ -18,6 +18,7 @@ export function field(column, value) {
       {name: column.name, rows: isText && 1, autocomplete: 'off', readonly: column.generated === 'identity_always', onkeydown: onEnter});
   const meanings = [value === undefined && (column.default !== null || isByClock(column)) && DEFAULT, NULL, isText && EMPTY].filter(Boolean);
   const meaning = html('select', {class: 'meaning', 'aria-label': `An empty ${column.name} is`}, meanings.map(words => html('option', {}, words)));
+  input.disabled = meaning.disabled = column.may_write === false;
   const warning = html('div', {class: 'warning'});
   const state = () => JSON.stringify([input.value, input.value ? '' : meaning.value]);
   let before = state();

@@ -27,7 +27,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
       refresh();
     };
     announce(note(`${left.row ? 'Saved' : 'Deleted'} as ${transaction}: ${name} `, showCells(left.key), '.', generated && madeFor(generated[0])),
-      !isFinal && !network.user && undoButton({transaction}, left, undone));
+      !isFinal && undoButton({transaction}, left, undone));
     refresh();
   }
 
@@ -95,7 +95,7 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
   }
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
-    (table.may_write ?? network.may_write) && button('Add a row', () => edit(null), {class: 'primary'}));
+    (table.may_insert ?? network.may_write) && button('Add a row', () => edit(null), {class: 'primary'}));
   return {head, load};
 }
 

@@ -49,7 +49,9 @@ export function statusBar({peer, user, may_write: mayWrite}) {
     else progress.removeAttribute('value');
     // A status that was asked for just before the switch moved must not move it back.
     if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
-    const {mood, phrases} = summarise(status, isReturning);
+    // Those are the whole peer's, and a person has no page that lists them.
+    const hidden = user && {collisions: {count: 0, rows: []}, orphans: {count: 0, rows: []}};
+    const {mood, phrases} = summarise({...status, ...hidden}, isReturning);
     element.className = mood || (isPageLagging ? 'waiting' : '');
     summary.textContent = [...isPageLagging ? ['This page is slow to load, and may be out of date'] : [], ...phrases].join(' · ');
   }

@@ -59,7 +59,8 @@ export function leftBy(table, before, {op, key, row, set}, made) {
 export function reason(network, explanation, source, refresh) {
   const {table, key, row} = explanation;
   const transaction = source.state === 'orphaned' ? source.transaction : source.by;
-  const mayUndo = network.may_write && !network.user && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`);
+  const mayWrite = network.tables.find(({name}) => name === table)?.may_write ?? network.may_write;
+  const mayUndo = mayWrite && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`);
 
   /** An undo takes back all that its transaction did in the row, and the button stands beside one value. */
   function question(undone) {

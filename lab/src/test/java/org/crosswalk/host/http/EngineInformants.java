@@ -29,7 +29,7 @@ public record EngineInformants(Cluster cluster) implements Informants {
                                 id(transaction),
                                 with.stream().map(EngineInformants::id).toList()))
                 .orElseThrow(() -> new IOException(peer + " has lost " + transaction));
-        return JSON.readTree(Json.bytes(out -> ReportsInJson.receipt(out, transaction, receipt)));
+        return JSON.readTree(Json.bytes(out -> ReportsInJson.receipt(out, transaction, receipt, null)));
     }
 
     @Override

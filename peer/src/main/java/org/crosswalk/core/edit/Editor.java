@@ -47,6 +47,7 @@ public final class Editor implements VisibleRows {
     private final EditRunner sheet;
 
     private Permission permission = new Permission(null);
+    private Runnable checkOfUndo = () -> {};
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -83,9 +84,7 @@ public final class Editor implements VisibleRows {
     }
 
     public void run(Edit typed) {
-        if (permission.rights() != null && !(typed instanceof Edit.OfRow)) {
-            throw new ForbiddenException("undo; enter the earlier value again");
-        }
+
         require(
                 undo == null && (typed instanceof Edit.OfRow || !hasRun),
                 "cannot_undo",
@@ -101,7 +100,10 @@ public final class Editor implements VisibleRows {
     /** After the last edit. */
     public List<Change> changes(Tau stamp, List<Edit.Expect> expects) {
         if (undo != null) {
-            return new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
+            permission.toUndo(undo, rows.batch);
+            List<Change> changes = new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
+            checkOfUndo = permission.toApply(changes, plan, rows);
+            return changes;
         }
         sheet.requireExpected(expects);
         sheet.finish();
@@ -112,6 +114,11 @@ public final class Editor implements VisibleRows {
 
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
+        try {
+            checkOfUndo.run();
+        } catch (ForbiddenException e) {
+            return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
+        }
         if (events == null
                 || (!plan.hasLocalMappings && events.changes().stream().allMatch(change -> !change.rel.speaksHere()))) {
             return null;

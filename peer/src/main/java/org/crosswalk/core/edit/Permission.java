@@ -1,9 +1,19 @@
 package org.crosswalk.core.edit;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.request.Signatures;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
@@ -39,6 +49,38 @@ record Permission(@Nullable Rights rights) {
             IntStream columns = IntStream.range(0, rel.width)
                     .filter(c -> !rel.table.columns().get(c).isDropped());
             require(rel, rights.of(rel.table).writes(row, columns));
+        }
+    }
+
+    void toUndo(Edit.Undo undo, Batch batch) {
+        long clock = TransactionId.parse(undo.transaction())
+                .map(TransactionId::clock)
+                .orElse(0L);
+        if (rights != null && !rights.user().equals(Signatures.at(clock, batch).user())) {
+            throw new ForbiddenException("undo a transaction of somebody else; enter the earlier value again");
+        }
+    }
+
+    /** What an undo leaves is known only once it is applied, so this returns the check that is to be made then. */
+    Runnable toApply(List<Change> undo, Plan plan, Rows rows) {
+        List<Runnable> checks = new ArrayList<>();
+        for (Change change : rights == null ? List.<Change>of() : undo) {
+            for (Rel rel : change.rel.isBindings() ? plan.owners : List.of(change.rel)) {
+                Image before = new Tables(plan, rows.present()).row(rel, change.row);
+                checks.add(() -> toTurn(before, new Tables(plan, rows.present()).row(rel, change.row)));
+            }
+        }
+        return () -> checks.forEach(Runnable::run);
+    }
+
+    /** Whoever may insert a row may take that back. */
+    private void toTurn(@Nullable Image before, @Nullable Image after) {
+        if (before != null && after != null) {
+            toUpdate(before.rel(), before.values(), after.values(), Set.of());
+        } else if (before != null) {
+            toInsert(before.rel(), before.values(), Set.of());
+        } else if (after != null) {
+            toWriteAllOf(after.rel(), after.values());
         }
     }
 

@@ -157,6 +157,10 @@ public final class Keyring {
         return isReplaced ? null : people.holderOf(token);
     }
 
+    public String digestOfPeople() {
+        return people.digest();
+    }
+
     public SSLEngine newTlsEngine(boolean asClient) {
         return (asClient ? proof.client() : proof.server()).newEngine(ByteBufAllocator.DEFAULT);
     }

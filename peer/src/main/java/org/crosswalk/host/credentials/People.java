@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,8 @@ public final class People {
 
     private static final Logger LOG = Logger.getLogger("peer");
 
-    public record Person(String name, String tokenHash, List<String> rights) {}
+    /** {@code edition} is the clock of the definition whose names her rights use. */
+    public record Person(String name, String tokenHash, List<String> rights, long edition) {}
 
     private final Path folder;
     private final Path file;
@@ -49,8 +51,14 @@ public final class People {
         }
     }
 
+    /** Tells whether two folders have the same people. */
+    public synchronized String digest() {
+        refresh();
+        return hash(String.join("", new TreeSet<>(byTokenHash.keySet())));
+    }
+
     /** Returns her token, which cannot be had again. */
-    public String add(String name, List<String> rights) throws IOException {
+    public String add(String name, List<String> rights, long edition) throws IOException {
         if (!name.matches("[\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N}._@-]{0,99}")) {
             throw new IllegalArgumentException("a person's name has up to 100 letters, digits and the signs . _ @ -");
         }
@@ -61,7 +69,7 @@ public final class People {
                 throw new IllegalArgumentException(
                         name + " has a token already; to change it or its rights, run 'crosswalk user remove' first");
             }
-            people.add(new Person(name, hash(token), rights));
+            people.add(new Person(name, hash(token), rights, edition));
             save(people);
             return token;
         });
@@ -78,8 +86,13 @@ public final class People {
                 });
     }
 
-    /** It looks whether the file has changed, so a change holds from the next request on. A damaged file opens nothing. */
     synchronized @Nullable Person holderOf(String token) {
+        refresh();
+        return byTokenHash.get(hash(token));
+    }
+
+    /** It looks whether the file has changed, so a change holds from the next request on. A damaged file opens nothing. */
+    private void refresh() {
         try {
             BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
             List<?> version = Arrays.asList(now.fileKey(), now.lastModifiedTime(), now.size());
@@ -87,9 +100,9 @@ public final class People {
                 readVersion = version;
                 read();
             }
-            return byTokenHash.get(hash(token));
         } catch (IOException _) {
-            return null;
+            byTokenHash.clear();
+            readVersion = List.of();
         }
     }
 

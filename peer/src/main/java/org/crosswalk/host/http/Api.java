@@ -60,13 +60,13 @@ public final class Api {
         AttachmentEndpoint attachment = new AttachmentEndpoint(keeper.data().path());
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
         HistoryEndpoint history = new HistoryEndpoint(peer, inquiry);
-        PeopleRoutes people = new PeopleRoutes(peer, keyring);
+        PeopleRoutes people = new PeopleRoutes(network, name, keyring);
         return List.of(
                 people.route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
                 people.route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
                 people.route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(peer, keeper))),
                 people.route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
-                people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper))),
+                people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, inquiry))),
                 people.route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 people.route("GET", "/v1/history", READ, state.whenReady(history)),
                 people.route("POST", "/v1/history", READ, state.whenReady(request -> history.answer(request.asForm()))),
@@ -74,9 +74,9 @@ public final class Api {
                 people.route("POST", "/v1/why", READ, state.whenReady(request -> state.why(request.asForm()))),
                 new ApiRoute("GET", "/v1/conflicts", READ, state.whenReady(state::conflicts)),
                 ApiRoute.withForm("/v1/conflicts", state.whenReady(state::conflicts)),
-                new ApiRoute("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
+                people.route("GET", "/v1/premises", READ, state.whenReady(inquiry::premises)),
                 ApiRoute.sharing("/v1/premises"),
-                new ApiRoute("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
+                people.route("GET", "/v1/receipt", READ, state.whenReady(inquiry::receipt)),
                 people.route("GET", "/v1/network", READ, new NetworkEndpoint(network, peer, keyring)),
                 new ApiRoute("GET", "/", Keyring.Access.NONE, new ConsoleFiles(name)),
                 new ApiRoute("GET", "/console/*", Keyring.Access.NONE, new ConsoleFiles(name)),

@@ -33,7 +33,7 @@ final class ChangeFilter {
         this.rights = rights;
     }
 
-    /** If so, {@link #readKeys} comes first, and the stream cannot start in the past. */
+    /** If so, {@link #readKeys} comes first, and for a start in the past {@link EarlierKeys}. */
     boolean needsKeys() {
         return !tablesWithKeys().isEmpty();
     }
@@ -70,9 +70,7 @@ final class ChangeFilter {
         }
         TableRights ofTable = rights.of(change.table());
         Set<List<Value>> seen = seenKeys.get(change.table().name());
-        return seen == null
-                ? ofTable.seesByKey(change.key())
-                : seen.contains(change.key()) || ofTable.masked(change.row()) != null;
+        return seen == null ? ofTable.seesByKey(change.key()) : seen.contains(change.key()) || shows(change);
     }
 
     /** A wanted change as it is sent. It is called once for each, in their order. */
@@ -82,13 +80,25 @@ final class ChangeFilter {
         }
         TableRights ofTable = rights.of(change.table());
         List<Value> row = ofTable.shown(change.row());
-        Set<List<Value>> seen = seenKeys.get(change.table().name());
-        if (seen != null && row == null) {
-            seen.remove(change.key());
-        } else if (seen != null) {
-            seen.add(change.key());
-        }
+        noteSeen(change, row != null);
         return new Step.Change(ofTable.narrowed(), change.key(), row);
+    }
+
+    boolean keepsKeysOf(Table table) {
+        return seenKeys.containsKey(table.name());
+    }
+
+    boolean shows(Step.Change change) {
+        return rights != null && rights.of(change.table()).masked(change.row()) != null;
+    }
+
+    void noteSeen(Step.Change change, boolean isSeen) {
+        Set<List<Value>> seen = seenKeys.get(change.table().name());
+        if (seen != null && isSeen) {
+            seen.add(change.key());
+        } else if (seen != null) {
+            seen.remove(change.key());
+        }
     }
 
     private record Keys(Set<List<Value>> found) implements Results {

@@ -15,11 +15,11 @@ import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
 
 /** {@code GET /v1/changes}: decides where a client's stream starts. */
-record ChangesEndpoint(Peer peer, Keeper keeper, Workers keyReader) implements ApiRoute.Endpoint {
+record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) implements ApiRoute.Endpoint {
     private static final Pattern EVENT_ID = Pattern.compile("[0-9a-f]{1,16}-([0-9]{1,18})");
 
-    ChangesEndpoint(Peer peer, Keeper keeper) {
-        this(peer, keeper, new Workers("stream-keys", 1));
+    ChangesEndpoint(Peer peer, InquiryEndpoints inquiry) {
+        this(peer, inquiry, new Workers("stream-keys", 1));
     }
 
     @Override
@@ -31,6 +31,7 @@ record ChangesEndpoint(Peer peer, Keeper keeper, Workers keyReader) implements A
                 : Stream.of(names.split(",", -1))
                         .map(name -> request.readableTable(peer, name).name())
                         .collect(Collectors.toSet());
+        Keeper keeper = inquiry.keeper();
         Instance instance = Readiness.instance(keeper);
         UnavailableException failure = keeper.failure();
         if (failure != null) {
@@ -56,9 +57,10 @@ record ChangesEndpoint(Peer peer, Keeper keeper, Workers keyReader) implements A
         }
         return prepare(filter, instance)
                 .thenCompose(_ -> instance.read(engine -> after == engine.lastStep()
-                        || (after < engine.lastStep()
-                                && !filter.needsKeys()
-                                && engine.steps(after, 1).isPresent())))
+                        || (after < engine.lastStep() && engine.steps(after, 1).isPresent())))
+                .thenCompose(kept -> kept && filter.needsKeys()
+                        ? inquiry.search(engine -> new EarlierKeys(engine, filter, after))
+                        : CompletableFuture.completedFuture(kept))
                 .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, filter) : gone().reply());
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/history}. */
 record HistoryEndpoint(Peer peer, InquiryEndpoints inquiry) implements ApiRoute.Endpoint {
-    private static final Instant FOR_EVER = Instant.ofEpochMilli(Long.MAX_VALUE);
+    static final Instant FOR_EVER = Instant.ofEpochMilli(Long.MAX_VALUE);
     private static final DateTimeFormatter MILLISECONDS =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 

@@ -15,6 +15,7 @@ import org.crosswalk.model.api.Search;
 import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.rights.Rights;
 
 /** The endpoints with which a client follows a transaction forwards, or a value backwards, from peer to peer. */
 record InquiryEndpoints(Network network, String peer, Keeper keeper) {
@@ -36,7 +37,8 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         return search(engine -> engine.receipt(id, carriers))
                 .thenApply(found -> found.orElseThrow(
                         () -> new ApiError(404, "not_found", peer + " has committed no transaction " + id)))
-                .thenApply(receipt -> Reply.json(200, out -> ReportsInJson.receipt(out, id.toString(), receipt)));
+                .thenApply(receipt ->
+                        Reply.json(200, out -> ReportsInJson.receipt(out, id.toString(), receipt, request.rights())));
     }
 
     /** {@code GET /v1/premises}. */
@@ -50,6 +52,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
                 .findFirst()
                 .orElseThrow(() -> ApiError.malformed("no mapping '" + name + "' reads " + peer));
         return search(engine -> engine.premises(id, mapping, witnesses))
+                .thenApply(all -> request.rights() instanceof Rights rights ? Redaction.premises(all, rights) : all)
                 .thenApply(premises -> Reply.json(200, out -> Explanations.premises(out, premises)));
     }
 

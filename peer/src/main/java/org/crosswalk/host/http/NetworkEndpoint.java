@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.host.client.Addresses;
 import org.crosswalk.host.credentials.Keyring;
@@ -37,6 +38,8 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
         out.writeBooleanField("may_write", mayWrite);
         if (rights != null) {
             out.writeStringField("user", rights.user());
+        } else {
+            out.writeStringField("people", keyring.digestOfPeople());
         }
         Json.writeStrings(
                 out,
@@ -82,6 +85,9 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
         out.writeStringField("name", table.name());
         if (rights != null) {
             out.writeBooleanField("may_write", rights.of(table).writesAny());
+            out.writeBooleanField("may_insert", table.key().stream().allMatch(rights.of(table)::writes));
+            out.writeBooleanField(
+                    "may_delete", IntStream.range(0, table.columns().size()).allMatch(rights.of(table)::writes));
         }
         Json.writeStrings(out, "key", columnNames(table, table.key()));
         out.writeArrayFieldStart("uniques");
@@ -105,6 +111,9 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
             out.writeStringField("name", column.name());
             out.writeStringField("type", column.type().toString());
             out.writeBooleanField("not_null", column.notNull());
+            if (rights != null) {
+                out.writeBooleanField("may_write", rights.of(table).writes(table.position(column.name())));
+            }
             out.writeFieldName("default");
             ValueJson.write(out, column.defaultValue());
             Table.Generator generator = table.generators().get(table.position(column.name()));

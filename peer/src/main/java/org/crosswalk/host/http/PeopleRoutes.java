@@ -6,18 +6,20 @@ import java.util.logging.Logger;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.credentials.People;
 import org.crosswalk.host.definition.RightsReader;
-import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Network;
 import org.crosswalk.model.rights.Rights;
 
 /** Makes the routes that a person's token may use, under one definition. Their endpoints must heed {@link Request#rights}. */
 final class PeopleRoutes {
     private static final Logger LOG = Logger.getLogger("api");
 
-    private final Peer peer;
+    private final Network network;
+    private final String peer;
     private final Keyring keyring;
     private final Map<People.Person, Rights> known = new WeakHashMap<>();
 
-    PeopleRoutes(Peer peer, Keyring keyring) {
+    PeopleRoutes(Network network, String peer, Keyring keyring) {
+        this.network = network;
         this.peer = peer;
         this.keyring = keyring;
     }
@@ -45,6 +47,8 @@ final class PeopleRoutes {
                 _ -> RightsReader.read(
                         person.name(),
                         person.rights(),
+                        person.edition(),
+                        network,
                         peer,
                         problem -> LOG.warning(person.name() + " gets nothing from " + problem)));
     }

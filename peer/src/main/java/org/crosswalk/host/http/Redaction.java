@@ -1,21 +1,36 @@
 package org.crosswalk.host.http;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Explanation.State;
 import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Premises;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Takes out of the engine's reports what a person may not read. The engine's own words may quote any row, so most are replaced. */
 final class Redaction {
     /** These refusals quote only the request, and rows as its author sees them. */
     private static final Set<String> HARMLESS = Set.of(
-            ForbiddenException.CODE, Outcome.Refused.TOO_LARGE, "stale", "missing_row", "duplicate_key", "id_reused");
+            ForbiddenException.CODE,
+            Outcome.Refused.TOO_LARGE,
+            "stale",
+            "missing_row",
+            "duplicate_key",
+            "id_reused",
+            "cannot_undo");
 
     private Redaction() {}
 
@@ -25,8 +40,72 @@ final class Redaction {
                 : outcome;
     }
 
-    static Hold hold(Hold of) {
-        return new Hold(of.transaction(), of.reason(), cause(of.reason()), of.table(), of.key(), of.cursor());
+    static Hold hold(Hold of, boolean namesRow) {
+        return new Hold(
+                of.transaction(),
+                of.reason(),
+                cause(of.reason()),
+                of.table(),
+                namesRow ? of.key() : List.of(),
+                of.cursor());
+    }
+
+    static boolean isHersByKey(Hold hold, Rights rights) {
+        return rights.names(hold.table()) && rights.of(hold.table()).seesByKey(hold.key());
+    }
+
+    static boolean isHers(Hold hold, Rights rights, Engine engine) {
+        return isHersByKey(hold, rights)
+                || (rights.names(hold.table())
+                        && !hold.key().isEmpty()
+                        && rights.of(hold.table()).dependsOnValues()
+                        && row(engine.why(hold.table(), hold.key())) instanceof Value[] row
+                        && rights.of(hold.table()).sees(row));
+    }
+
+    static boolean isHers(Loss loss, Rights rights) {
+        return rights.of(loss.table()).readsByKey(loss.key(), loss.table().position(loss.column()));
+    }
+
+    static String message(Loss loss) {
+        return "a value of %s in %s.%s does not show; 'why' explains each row"
+                .formatted(loss.loser().transaction(), loss.table().name(), loss.column());
+    }
+
+    static Premises premises(Premises of, Rights rights) {
+        return new Premises(
+                of.mapping(),
+                of.rows().stream()
+                        .filter(row -> rights.names(row.table()))
+                        .map(row -> why(row, row.key(), rights.of(row.table()), false))
+                        .filter(row -> row.row() != null || !row.existence().isEmpty())
+                        .toList());
+    }
+
+    /** As it shows, or else as a held transaction would make it. Null if it is neither. */
+    private static Value @Nullable [] row(Explanation of) {
+        if (of.row() != null || of.existence().stream().noneMatch(Redaction::isHeld)) {
+            return of.row() == null ? null : of.row().toArray(Value[]::new);
+        }
+        Table table = of.table();
+        Value[] row = new Value[table.columns().size()];
+        Arrays.setAll(
+                row, c -> table.key().contains(c) ? of.key().get(table.key().indexOf(c)) : Value.NULL);
+        for (Explanation.Cell cell : of.cells()) {
+            List<Value> values = cell.sources().stream()
+                    .filter(Redaction::isHeld)
+                    .map(Explanation.Source::value)
+                    .distinct()
+                    .toList();
+            if (values.size() == 1) {
+                row[table.position(cell.column())] = values.getFirst();
+            }
+        }
+        return row;
+    }
+
+    private static boolean isHeld(Explanation.Source source) {
+        return source.fate().state() == State.HELD;
     }
 
     private static String cause(String code) {
@@ -36,29 +115,49 @@ final class Redaction {
             case "not_null" -> "a value that must not be NULL is missing";
             case "check" -> "a row would break a CHECK of its table";
             case "type" -> "a value does not fit its column";
+            case "row_held" -> "it cannot do without a transaction that is held";
+            case "waiting_for_peer" -> "a part of it may lie behind a peer that cannot be reached";
+            case ForbiddenException.CODE -> "it goes past the rights of its laptop";
             default -> "it cannot be shown as things stand; the holder of the peer's own token can see why";
         };
     }
 
     /** A hidden row is explained just as one that never was, under the key that was asked for. */
     static Explanation why(Explanation of, List<Value> asked, TableRights rights) {
-        Value[] row = of.row() == null ? null : of.row().toArray(Value[]::new);
+        return why(of, asked, rights, true);
+    }
+
+    private static Explanation why(Explanation of, List<Value> asked, TableRights rights, boolean hasAllValues) {
+        Value[] row = row(of);
+        Set<Integer> steady = new HashSet<>(of.table().key());
+        for (Explanation.Cell cell : of.cells()) {
+            int column = of.table().position(cell.column());
+            if (hasAllValues
+                    && row != null
+                    && cell.sources().stream().allMatch(source -> source.value().equals(row[column]))) {
+                steady.add(column);
+            }
+        }
+        boolean isOneRow =
+                of.existence().stream().noneMatch(source -> source.fate().state() == State.REMOVED);
+        IntPredicate wasAlwaysHers = column ->
+                rights.readsByKey(of.key(), column) || (isOneRow && row != null && rights.readsBy(steady, row, column));
         List<Explanation.Cell> cells = new ArrayList<>();
         for (Explanation.Cell cell : of.cells()) {
             int column = of.table().position(cell.column());
-            boolean isAlwaysHers = rights.readsByKey(of.key(), column);
+            boolean isAlwaysHers = wasAlwaysHers.test(column);
             if (isAlwaysHers || (row != null && rights.reads(row, column))) {
                 cells.add(new Explanation.Cell(cell.column(), sources(cell.sources(), isAlwaysHers)));
             }
         }
         List<Value> shown = rights.shown(of.row());
-        boolean isAlwaysHers = rights.seesByKey(of.key());
+        boolean isAlwaysHers = wasAlwaysHers.test(of.table().key().getFirst());
         return isAlwaysHers || shown != null
                 ? new Explanation(rights.narrowed(), of.key(), shown, sources(of.existence(), isAlwaysHers), cells)
                 : new Explanation(rights.narrowed(), asked, null, List.of(), List.of());
     }
 
-    /** Where more than its key makes a row hers, a value that does not show may be of a state that was not. */
+    /** Where a cell that makes a row hers has had other values, a value that does not show may be of a state that was not. */
     private static List<Explanation.Source> sources(List<Explanation.Source> sources, boolean isAlwaysHers) {
         return sources.stream()
                 .filter(source -> isAlwaysHers

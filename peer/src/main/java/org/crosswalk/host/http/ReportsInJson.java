@@ -14,6 +14,7 @@ import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.Status;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,8 @@ final class ReportsInJson {
         out.writeEndObject();
     }
 
-    static void receipt(JsonGenerator out, String transaction, Receipt receipt) throws IOException {
+    static void receipt(JsonGenerator out, String transaction, Receipt receipt, @Nullable Rights rights)
+            throws IOException {
         out.writeStartObject();
         out.writeStringField("transaction", transaction);
         Loss loss = receipt.loss();
@@ -62,11 +64,15 @@ final class ReportsInJson {
             state(out, receipt.state());
         }
         if (loss != null) {
-            loss(out, loss);
+            loss(out, loss, rights == null || Redaction.isHers(loss, rights));
         }
         if (receipt.hold() != null) {
             out.writeFieldName("hold");
-            hold(out, receipt.hold());
+            hold(
+                    out,
+                    rights == null
+                            ? receipt.hold()
+                            : Redaction.hold(receipt.hold(), Redaction.isHersByKey(receipt.hold(), rights)));
         }
         if (!receipt.deletesRowsOf().isEmpty()) {
             Json.writeStrings(out, "deletes_rows_of", receipt.deletesRowsOf());
@@ -152,14 +158,14 @@ final class ReportsInJson {
         out.writeEndObject();
     }
 
-    private static void loss(JsonGenerator out, Loss loss) throws IOException {
+    private static void loss(JsonGenerator out, Loss loss, boolean namesRow) throws IOException {
         out.writeObjectFieldStart("loss");
-        tableAndKey(out, loss.table(), loss.key());
+        tableAndKey(out, loss.table(), namesRow ? loss.key() : List.of());
         out.writeStringField("column", loss.column());
         out.writeStringField("loser", loss.loser().transaction());
         out.writeStringField("winner", loss.loser().fate().by());
         out.writeBooleanField("collision", loss.isCollision());
-        out.writeStringField("message", loss.message());
+        out.writeStringField("message", namesRow ? loss.message() : Redaction.message(loss));
         out.writeEndObject();
     }
 

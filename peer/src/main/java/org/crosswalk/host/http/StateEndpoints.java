@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 record StateEndpoints(Peer peer, Keeper keeper) {
     private static final int LONG_TURN_SECONDS = 2;
     private static final int DEFAULT_PAGE = 1000;
+    private static final int HOLDS_OF_A_TURN = 200;
     private static final int MAX_PAGE = 10_000;
 
     /** The same endpoint, except that it answers 503 while the peer recovers its data. */
@@ -117,20 +118,19 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                 out -> ReportsInJson.held(out, holds.subList(0, Math.min(limit, holds.size())), holds.size() > limit)));
     }
 
-    /** A hold names only a key, so a person gets it only if that key makes a row hers. It reads a page a turn, until it has enough. */
+    /** It looks at a few holds in a turn, until it has enough of hers. */
     private CompletableFuture<List<Hold>> holdsOf(Rights rights, @Nullable String after, int enough, List<Hold> found) {
         return Readiness.instance(keeper)
-                .read(engine -> page(engine, after, DEFAULT_PAGE))
-                .thenCompose(page -> {
+                .read(engine -> {
+                    List<Hold> page = page(engine, after, HOLDS_OF_A_TURN);
                     page.stream()
-                            .filter(hold -> rights.names(hold.table())
-                                    && rights.of(hold.table()).seesByKey(hold.key()))
-                            .map(Redaction::hold)
-                            .forEach(found::add);
-                    return found.size() >= enough || page.size() < DEFAULT_PAGE
-                            ? CompletableFuture.completedFuture(found)
-                            : holdsOf(rights, page.getLast().cursor(), enough, found);
-                });
+                            .filter(hold -> Redaction.isHers(hold, rights, engine))
+                            .forEach(hold -> found.add(Redaction.hold(hold, true)));
+                    return page;
+                })
+                .thenCompose(page -> found.size() >= enough || page.size() < HOLDS_OF_A_TURN
+                        ? CompletableFuture.completedFuture(found)
+                        : holdsOf(rights, page.getLast().cursor(), enough, found));
     }
 
     private static List<Hold> page(Engine engine, @Nullable String after, int limit) {

@@ -33,8 +33,9 @@ public final class Bundle {
         Path secrets = PrivateFiles.createFolder(Credentials.of(bundle, peer).folder());
         try (Stream<Path> files = Files.list(credentials.folder())) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                // People may have been removed in an earlier bundle, and must not come back with this one.
-                boolean isOutdated = file.endsWith(People.FILE) && wasGiven(network, peer);
+                // Whoever was removed in an earlier bundle, or will be here while the peer runs, must not come back
+                // with this one.
+                boolean isOutdated = file.endsWith(People.FILE) && (wasGiven(network, peer) || applied.isRunning(peer));
                 if (!file.getFileName().toString().startsWith(".") && !isOutdated) {
                     PrivateFiles.sync(Files.copy(file, secrets.resolve(file.getFileName())));
                 }

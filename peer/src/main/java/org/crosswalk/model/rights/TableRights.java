@@ -73,7 +73,13 @@ public final class TableRights {
         }
         Value[] row = new Value[table.columns().size()];
         Arrays.setAll(row, c -> table.key().contains(c) ? key.get(table.key().indexOf(c)) : Value.NULL);
-        return reading(column).stream().anyMatch(right -> isOfKey(right) && right.isMetBy(row));
+        return readsBy(table.key(), row, column);
+    }
+
+    /** Whether these cells of a row alone let her read the column. */
+    public boolean readsBy(Collection<Integer> known, Value[] row, int column) {
+        return reading(column).stream()
+                .anyMatch(right -> known.containsAll(right.condition().slots()) && right.isMetBy(row));
     }
 
     /** Whether she sees any row that ever has this key, and so may know that there is none. */

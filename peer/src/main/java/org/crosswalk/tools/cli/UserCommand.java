@@ -1,6 +1,7 @@
 package org.crosswalk.tools.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -8,7 +9,10 @@ import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.People;
 import org.crosswalk.host.definition.RightsReader;
+import org.crosswalk.host.process.Applied;
 import org.crosswalk.host.process.Bundle;
+import org.crosswalk.model.network.Network;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,8 +35,10 @@ final class UserCommand {
         @Mixin
         PeerArguments peer;
 
+        private @Nullable Network inForce;
+
         /** A change in a folder that the peer does not run from would seem to be made, and not hold. */
-        People people() {
+        People people() throws IOException {
             if (Bundle.wasGiven(peer.network.folder, peer.name())) {
                 throw new IllegalArgumentException(
                         peer.name() + " runs from a bundle, which has its people; run this command on that folder");
@@ -40,9 +46,36 @@ final class UserCommand {
             return new People(Credentials.of(peer.network.folder, peer.name()));
         }
 
-        List<String> problems(String name, List<String> rights) {
+        /** Returns false if the peer cannot be asked. A copy or an unmarked bundle looks just like the folder that it runs from. */
+        boolean confirm(People people) throws IOException {
+            String theirs;
+            try {
+                theirs = peer.network
+                        .client(peer.name())
+                        .withTimeout(Duration.ofSeconds(5))
+                        .get("/v1/network")
+                        .path("people")
+                        .asText();
+            } catch (IOException _) {
+                return false;
+            }
+            if (!theirs.equals(people.digest())) {
+                throw new IllegalArgumentException("this has no effect, because " + peer.name()
+                        + " runs from another folder; run this command on that one");
+            }
+            return true;
+        }
+
+        Network inForce() throws IOException {
+            if (inForce == null) {
+                inForce = new Applied(peer.network.folder).inForce(peer.network::read);
+            }
+            return inForce;
+        }
+
+        List<String> problems(String name, List<String> rights, long edition) throws IOException {
             List<String> problems = new ArrayList<>();
-            var _ = RightsReader.read(name, rights, peer.network.peer(peer.name()), problems::add);
+            var _ = RightsReader.read(name, rights, edition, inForce(), peer.name(), problems::add);
             return problems;
         }
     }
@@ -63,14 +96,22 @@ final class UserCommand {
         @Override
         public Integer call() throws IOException {
             People people = people();
-            List<String> problems = problems(name, rights);
+            long edition = inForce().since().clock();
+            List<String> problems = problems(name, rights, edition);
             if (!problems.isEmpty()) {
                 throw new IllegalArgumentException("nobody was added, because of " + String.join("\n", problems));
             }
             if (!Credentials.of(peer.network.folder, peer.name()).exist()) {
                 new Issuer(peer.network.folder, peer.network.read()).ensure(List.of(peer.name()));
             }
-            spec.commandLine().getOut().println(people.add(name, rights));
+            String token = people.add(name, rights, edition);
+            try {
+                var _ = confirm(people);
+            } catch (IllegalArgumentException e) {
+                people.remove(name);
+                throw e;
+            }
+            spec.commandLine().getOut().println(token);
             return 0;
         }
     }
@@ -85,7 +126,13 @@ final class UserCommand {
             if (!people().remove(name)) {
                 throw new IllegalArgumentException(peer.name() + " has nobody named " + name);
             }
-            spec.commandLine().getOut().println("Removed " + name + ".");
+            spec.commandLine()
+                    .getOut()
+                    .println("Removed " + name
+                            + (confirm(people())
+                                    ? "."
+                                    : " from this folder. " + peer.name()
+                                            + " does not answer: if it runs from another folder, remove her there."));
             return 0;
         }
     }
@@ -97,7 +144,7 @@ final class UserCommand {
             List<List<String>> rows = new ArrayList<>(List.of(List.of("name", "may")));
             for (People.Person person : people().list()) {
                 person.rights().forEach(right -> rows.add(List.of(person.name(), right)));
-                for (String problem : problems(person.name(), person.rights())) {
+                for (String problem : problems(person.name(), person.rights(), person.edition())) {
                     Columns.line(
                             person.name() + " gets nothing from " + problem,
                             spec.commandLine().getErr());

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.crosswalk.host.client.Addresses;
 import org.crosswalk.host.definition.NetworkReader;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The command line, in a copy of the network's folder that has a clerk's token in place of the peer's. */
 class ClerksCommandsTest extends WithClerks {
@@ -32,9 +31,43 @@ class ClerksCommandsTest extends WithClerks {
     }
 
     @Test
-    @ExpectedToFail("the shell reads every column of the rows that it changes")
     void anUpdateNeedsOnlyTheColumnsThatItNames() throws Exception {
         regradeAll(desk(GRADES));
+    }
+
+    @Test
+    void aLaterStatementFindsTheRowsThatAHiddenColumnMakesHers() throws Exception {
+        run(
+                0,
+                "sql",
+                desk("write student(name) where faculty = 'Law'"),
+                "north",
+                "BEGIN; SELECT * FROM student; UPDATE student SET name = name || '1'; UPDATE student SET name = name || '2'; COMMIT");
+        assertThat(registry.rows("north", "SELECT name, faculty FROM student ORDER BY id"))
+                .containsExactly("Ada12,Law", "Bo12,Law", "secret Cy,Art");
+    }
+
+    @Test
+    void sheFollowsAndUndoesHerOwnTransaction() throws Exception {
+        Path desk = desk(GRADES);
+        String hers =
+                run(0, "sql", desk, "north", "UPDATE exam SET grade = 2").replaceFirst("(?s).*(north:\\d+).*", "$1");
+        assertThat(run(0, "arrived", desk, hers)).contains("shows it");
+        assertThat(run(0, "why", desk, "north", "exam", "student=1"))
+                .contains(hers)
+                .doesNotContain("secret");
+        assertThat(clerk("bo", GRADES).edit("{'op': 'undo', 'transaction': '" + hers + "'}"))
+                .startsWith(FORBIDDEN);
+        run(0, "undo", desk, hers, "exam", "student=1");
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                .containsExactly("2", "5", "7");
+
+        run(0, "user", "remove", registry.folder, "north", "ada");
+        assertThat(clerk("ada", "write exam(grade) where grade < 5")
+                        .edit("{'op': 'undo', 'transaction': '" + hers + "'}"))
+                .startsWith(FORBIDDEN);
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                .containsExactly("2", "5", "7");
     }
 
     @Test

@@ -89,6 +89,15 @@ class LaptopParentsTest {
         assertThat(run(1, "sql", site.net(), "pad", "INSERT INTO student VALUES (3, 'X', NULL)"))
                 .contains("this laptop may not");
 
+        String clash = run(0, "sql", site.net(), "pad", "INSERT INTO exam VALUES (3, 1, 'L1')")
+                .replaceFirst("(?s).*(pad:\\d+).*", "$1");
+        site.settle();
+        assertThat(run(1, "arrived", site.net(), clash)).contains("north has refused it");
+        assertThat(site.client("pad").status().held()).isEqualTo(1);
+        run(0, "undo", site.net(), clash);
+        site.settle();
+        assertThat(site.client("north").status().held()).isZero();
+
         Path rights = site.net().resolve("peers/pad/peer.toml");
         String first = Files.readString(rights);
         Files.writeString(rights, first.replace("write exam where", "read exam where"));

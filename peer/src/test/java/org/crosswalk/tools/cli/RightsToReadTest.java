@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.crosswalk.host.client.Addresses;
 import org.junit.jupiter.api.Test;
 
 class RightsToReadTest extends WithClerks {
@@ -96,6 +97,40 @@ class RightsToReadTest extends WithClerks {
     }
 
     @Test
+    void aConditionOutsideTheKeyGivesHoldsAndLosersToo() throws Exception {
+        registry.commit("south", """
+                INSERT INTO exam VALUES (8, 'L101', 'oral', 1);
+                INSERT INTO exam VALUES (3, 'L101', 'oral', 4)""");
+        String hidden = registry.commit("south", "INSERT INTO exam VALUES (9, 'secret 1', 'secret v', 1)");
+        north("UPDATE exam SET grade = 5 WHERE student = 3");
+        Clerk ada = clerk("ada", "read exam(grade) where remark = 'oral'");
+        assertThat(ada.get("/v1/held")).contains("'student':8").doesNotContain("secret");
+        assertThat(ada.why("exam", "{'student': 8, 'course': 'L101'}")).contains("'state':'held'", "'value':1");
+        assertThat(ada.why("exam", "{'student': 9, 'course': 'secret 1'}")).doesNotContain("held");
+        assertThat(ada.why("exam", "{'student': 3, 'course': 'L101'}")).contains("'value':4", "'value':5");
+        assertThat(ada.get("/v1/receipt?transaction=" + hidden))
+                .contains("'state':'held'")
+                .doesNotContain("secret");
+    }
+
+    @Test
+    void premisesHaveOnlyHerRowsAndColumns() throws Exception {
+        String sent = registry.commit(
+                "south", "INSERT INTO exam VALUES (3, 'L101', 'secret t', 9), (3, 'secret 2', NULL, 2)");
+        String token = Site.run(0, "user", "add", registry.folder, "south", "ada", "--may", GRADES)
+                .strip();
+        Clerk atSouth = new Clerk(http, Addresses.apiUri(registry.network.peer("south")), token);
+        Clerk all = clerk("bo", "read *");
+        for (String course : List.of("L101", "secret 2")) {
+            String witness = all.why("exam", "{'student': 3, 'course': '" + course + "'}")
+                    .replaceFirst(".*'witness':'([^']*)'.*", "$1");
+            assertThat(atSouth.get("/v1/premises?mapping=exams&transaction=" + sent + "&witness=" + witness))
+                    .contains(course.equals("L101") ? "'grade':9" : "'rows':[]")
+                    .doesNotContain("secret");
+        }
+    }
+
+    @Test
     void aStreamTellsOfARowOnlyWhileItIsHers() throws Exception {
         Clerk ada = clerk("ada", GRADES, LAW);
         HttpResponse<Stream<String>> stream = ada.stream("");
@@ -109,7 +144,8 @@ class RightsToReadTest extends WithClerks {
                 DELETE FROM exam WHERE course = 'A1';
                 INSERT INTO student VALUES (5, 'secret e', 'Eve', 'Law');
                 DELETE FROM student WHERE id = 5""");
-        assertThat(changes(stream).limit(5))
+        List<String> events = changes(stream).limit(5).toList();
+        assertThat(events)
                 .containsExactly(
                         "{'table':'exam','key':{'student':1,'course':'L101'},'row':{'student':1,'course':'L101','grade':1}},"
                                 + "{'table':'exam','key':{'student':2,'course':'L101'},'row':{'student':2,'course':'L101','grade':1}}",
@@ -118,7 +154,7 @@ class RightsToReadTest extends WithClerks {
                         "{'table':'student','key':{'id':5},'row':{'id':5,'name':'Eve'}}",
                         "{'table':'student','key':{'id':5},'row':null}");
         String start = stream.headers().firstValue("Last-Event-ID").orElseThrow();
-        assertThat(ada.stream(start).statusCode()).isEqualTo(410);
+        assertThat(changes(ada.stream(start)).limit(5)).isEqualTo(events);
         assertThat(changes(clerk("bo", GRADES).stream(start)).limit(2))
                 .hasSize(2)
                 .noneMatch(event -> event.contains("A1"));
@@ -148,6 +184,9 @@ class RightsToReadTest extends WithClerks {
                 "changes",
                 "held",
                 "why",
+                "history",
+                "receipt",
+                "premises",
                 "network",
                 "status",
                 "health",

@@ -119,8 +119,8 @@ class RightsToWriteTest extends WithClerks {
     }
 
     @Test
-    void rightsGoByNameWhenTablesAreAltered() throws Exception {
-        Clerk ada = clerk("ada", "write exam where grade > 6", "read fee");
+    void rightsFollowTheirTablesAndColumns() throws Exception {
+        Clerk ada = clerk("ada", "write exam where grade > 6", "read fee", "read student(name)", "read exam(remark)");
         registry.stop("north");
         registry.stop("south");
         Site site = new Site(registry.folder, scratch);
@@ -132,11 +132,13 @@ class RightsToWriteTest extends WithClerks {
             assertThat(ada.edit(REGRADE)).startsWith("200");
             assertThat(ada.rows("SELECT * FROM exam")).isEqualTo("[[1,'L101',9]]");
             assertThat(ada.edit(delete("exam", HERS))).startsWith("200");
-            assertThat(ada.query("SELECT * FROM charge")).startsWith(FORBIDDEN);
+            assertThat(ada.rows("SELECT * FROM charge")).isEqualTo("[]");
+            assertThat(ada.rows("SELECT called FROM student WHERE id = 1")).isEqualTo("[['Ada']]");
+            assertThat(ada.query("SELECT name FROM student")).startsWith(FORBIDDEN);
             assertThat(clerk("bo", "write charge").edit(put("insert", "charge", "'purpose': 'x'")))
                     .startsWith("200");
             assertThat(Site.run(0, "user", "list", registry.folder, "north"))
-                    .contains("ada gets nothing from \"read fee\"");
+                    .contains("ada gets nothing from \"read exam(remark)\"");
         } finally {
             site.down();
         }
@@ -145,7 +147,8 @@ class RightsToWriteTest extends WithClerks {
     private void alterTables() throws Exception {
         Files.writeString(
                 registry.folder.resolve("peers/north/schema.sql"),
-                "ALTER TABLE exam DROP COLUMN remark; ALTER TABLE fee RENAME TO charge;",
+                "ALTER TABLE exam DROP COLUMN remark; ALTER TABLE fee RENAME TO charge;"
+                        + "ALTER TABLE student RENAME COLUMN name TO called; ALTER TABLE student RENAME COLUMN faculty TO name;",
                 StandardOpenOption.APPEND);
         Path mappings = registry.folder.resolve("mappings/all.map");
         Files.writeString(mappings, Files.readString(mappings).replace("remark: r, ", ""));

@@ -75,7 +75,15 @@ class UserCommandTest extends WithClerks {
     }
 
     @Test
-    void aClerkCorrectsAGradeInTheConsole() {
+    void aFolderThatThePeerDoesNotRunFromRemovesNobody() throws Exception {
+        clerk("ada", GRADES);
+        Path copy = scratch.resolve("copy");
+        Site.system("cp", "-r", registry.folder, copy);
+        assertThat(run(1, "user", "remove", copy, "north", "ada")).contains("runs from another folder");
+    }
+
+    @Test
+    void aClerkCorrectsAGradeInTheConsole() throws Exception {
         Clerk ada = clerk("ada", GRADES, "read student(name) where faculty = 'Law'");
         try (Browser browser = new Browser()) {
             browser.signIn(registry.network.peer("north"), ada.token());
@@ -85,10 +93,27 @@ class UserCommandTest extends WithClerks {
             browser.click("exam");
             browser.awaitText("td", "L101");
             browser.click("Edit");
+            browser.awaitText("dialog button", "Save");
+            assertThat(browser.texts("button")).doesNotContain("Delete", "Add a row");
+            assertThat(browser.texts("dialog [name]:disabled")).hasSize(2);
+            browser.screenshot("clerk-edit");
             browser.type("dialog [name=grade]", "9\n");
             browser.awaitText("main", "north:");
             assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
                     .containsExactly("5", "6", "9");
+            browser.click("Undo");
+            browser.awaitText("main", "Undone in");
+            registry.commit(
+                    "south",
+                    "INSERT INTO exam VALUES (1, 'L101', 'secret w', 3); INSERT INTO exam VALUES (8, 'L101', 'secret x', 1)");
+            browser.click("Why?");
+            browser.awaitText("main", "by ada");
+            browser.awaitText("main", "lost");
+            browser.screenshot("clerk-why");
+            assertThat(browser.texts("body").getFirst()).doesNotContain("secret ", "may not", "Conflicts");
+            browser.clickOn("nav a[href='#holds']");
+            browser.awaitText("td", "is not there");
+            browser.screenshot("clerk-holds");
         }
     }
 }
