@@ -49,6 +49,10 @@ public final class Row {
     /** As of when its record was last read or written. */
     int weight = 1;
 
+    // For the cache.
+    int uses;
+    int lastUse;
+
     boolean isStored;
     boolean isDirty;
     /** The hash of some slots under which its remote speaker is known to be listed as a reader. */
@@ -72,6 +76,11 @@ public final class Row {
     /** How many ordinary rows take as much of the heap. */
     public int weight() {
         return weight;
+    }
+
+    /** Whether readers have yet to see its latest event. */
+    boolean hasPending(Rows.Hiding hiding) {
+        return !events.isEmpty() && hiding.isPending(events.getLast().born);
     }
 
     /** After all events. */

@@ -56,18 +56,17 @@ public final class Rows {
     final Occurrences occurrences;
 
     private final Plan plan;
-    private final Limits limits;
-    private final LinkedHashMap<Key, Row> cache = new LinkedHashMap<>(1024, 0.75f, true);
+    private final RowCache cache;
+    private final int mostFound;
     private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
     private final Archive archive;
     private final List<Row> dirty = new ArrayList<>();
     /** The dirty rows that a scan may not find yet. */
     private final List<Row> unwritten = new ArrayList<>();
 
-    private long cachedWeight;
-
     public Rows(Plan plan, Batch batch, Limits limits) {
-        this.limits = limits;
+        cache = new RowCache(limits.cachedRows());
+        mostFound = limits.cachedRows() / 4;
         this.plan = plan;
         this.batch = batch;
         occurrences = new Occurrences(plan, batch);
@@ -148,8 +147,7 @@ public final class Rows {
             row.read(record);
             row.weight = weightOf(record);
         }
-        cachedWeight += row.weight;
-        cache.put(row.id, row);
+        cache.add(row);
         return row;
     }
 
@@ -202,11 +200,19 @@ public final class Rows {
 
     /** Short entries that were read whole are remembered. */
     private List<Row> find(Access access, Key entry, @Nullable Key after, int limit) {
+        batch.pace();
         boolean isWhole = after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0);
         if (isWhole && found.get(entry) instanceof List<Key> known) {
             List<Row> rows = new ArrayList<>(known.size());
-            known.forEach(id -> rows.add(get(id)));
-            return rows;
+            for (Key id : known) {
+                // One scan of a prefix is cheaper than a read for each of its rows.
+                if ((access.number() >= 0 ? get(id) : cache.get(id)) instanceof Row row) {
+                    rows.add(row);
+                }
+            }
+            if (rows.size() == known.size()) {
+                return rows;
+            }
         }
         List<Row> rows = scan(access.number() >= 0, entry, after, limit);
         if (isWhole && rows.size() <= SMALL) {
@@ -328,7 +334,7 @@ public final class Rows {
     /** After events were uncovered, or taken back, without a trial. */
     public void forgetViews() {
         found.clear();
-        for (Row row : cache.values()) {
+        for (Row row : cache.rows()) {
             row.isShownKnown = false;
             row.shownState = null;
         }
@@ -338,13 +344,12 @@ public final class Rows {
     void forgetAll() {
         cache.clear();
         found.clear();
-        cachedWeight = 0;
         occurrences.forget();
     }
 
     /** How many rows are in the heap. */
     public int inHand() {
-        return cache.size();
+        return cache.rows().size();
     }
 
     /** Writes each changed row once. */
@@ -356,8 +361,7 @@ public final class Rows {
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
                 byte[] record = row.write(0, row.events.size());
                 batch.put(row.id.bytes(), record);
-                cachedWeight += weightOf(record) - row.weight;
-                row.weight = weightOf(record);
+                cache.setWeight(row, weightOf(record));
             }
             row.isDirty = row.isUnpacked = false;
         }
@@ -368,10 +372,10 @@ public final class Rows {
 
     /** Only while nobody has a row in hand. */
     public void trim() {
-        while (dirty.isEmpty() && cachedWeight > limits.cachedRows() && !cache.isEmpty()) {
-            cachedWeight -= cache.pollFirstEntry().getValue().weight;
+        if (dirty.isEmpty()) {
+            cache.trim(hiding);
         }
-        while (found.size() > limits.cachedRows() / 4) {
+        while (found.size() > mostFound) {
             found.pollFirstEntry();
         }
     }
