@@ -44,16 +44,26 @@ public final class Access {
         return number < 0 && columns.length == rel.key.length;
     }
 
+    /** Whether an item's key alone says where it is listed. */
+    public boolean isByKeyColumns() {
+        for (int column : columns) {
+            if (rel.keyPlace[column] < 0) {
+                return false;
+            }
+        }
+        return lister == null;
+    }
+
     /** The one entry that follows from the key alone, or null. */
     public @Nullable List<Value> entryOf(List<Value> key) {
+        if (!isByKeyColumns()) {
+            return null;
+        }
         Value[] values = new Value[columns.length];
         for (int i = 0; i < values.length; i++) {
-            if (rel.keyPlace[columns[i]] < 0) {
-                return null;
-            }
             values[i] = listed(i, key.get(rel.keyPlace[columns[i]]));
         }
-        return lister != null ? null : List.of(values);
+        return List.of(values);
     }
 
     /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
@@ -71,7 +81,7 @@ public final class Access {
 
     /** Whether {@link #entries} has these values, for an item that has been listed under them at some time. */
     public boolean lists(List<Value> key, State state, List<Value> values) {
-        return entryOf(key) != null
+        return isByKeyColumns()
                 ? !state.lives(rel).isEmpty()
                 : entries(key, state).contains(values);
     }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.replay;
 
+import java.util.function.BiConsumer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -125,6 +126,7 @@ public final class Firing {
     private final class Run {
         final Slice slice = new Slice();
         private final Bounds bounds;
+        private final BiConsumer<Integer, Stamps> rests = this::restOn;
         /** The tau from which each speaker has been run. */
         private final Map<Key, Tau> done = new HashMap<>();
 
@@ -138,7 +140,7 @@ public final class Firing {
                 return Set.of();
             }
             Row row = replay.rows.get(speaker);
-            Rerun rerun = new Rerun(replay, row, side, this::restOn);
+            Rerun rerun = new Rerun(replay, row, side, rests);
             rerun.run(cause.from, horizon(row), isWary(row));
             int rewritten = rerun.store((peer, change) -> send(row, peer, change.causedBy(cause.edit)));
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);

@@ -16,7 +16,17 @@ import org.crosswalk.model.value.Value;
 /** Gives one speaker its peer's items at the taus of its steps. It notes what is read, and when that next changes. */
 final class Reading {
     /** A question of 0 is none. */
-    private record Read(long slot, long question) {}
+    private record Read(long slot, long question) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Read read && slot == read.slot && question == read.question;
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) (slot + question);
+        }
+    }
 
     private final Rows rows;
     private final Row speaker;
@@ -25,8 +35,10 @@ final class Reading {
     private final Set<Row> siblings = new LinkedHashSet<>();
     /** Items that were found by their keys in an index, whose entry therefore stands for them. */
     private final Set<Row> covered = new HashSet<>();
-    /** The items that indexes have given, by the very keys that were handed out. */
-    private final IdentityHashMap<List<Value>, Row> listed = new IdentityHashMap<>(4);
+    /** The items of the last search that have not been asked for since. That mostly follows, in their order. */
+    private List<Row> listed = List.of();
+
+    private int nextListed;
 
     private Tau now = Tau.NONE;
     private Tau nextNews = Tau.NEVER;
@@ -113,13 +125,16 @@ final class Reading {
         }
 
         private Row item(Rel rel, List<Value> key) {
-            return listed.get(key) instanceof Row row && row.rel.index == rel.index
-                    ? row
-                    : rel.index == speaker.rel.index && key.equals(speaker.key) ? speaker : rows.get(rel, key);
+            if (nextListed < listed.size() && listed.get(nextListed).is(rel, key)) {
+                return listed.get(nextListed++);
+            }
+            return speaker.is(rel, key) ? speaker : rows.get(rel, key);
         }
 
         private State read(Row row) {
-            rows.reach(row, tau.next());
+            if (row.segments > 0) {
+                rows.reach(row, tau.next());
+            }
             nextNews = tau.equals(now) ? row.nextNews(now, nextNews) : nextNews;
             return row.stateAt(tau);
         }
@@ -129,11 +144,15 @@ final class Reading {
             Key entry = Rows.entry(access, values);
             rows.occurrences.noteLookUp(access);
             note(entry.hash());
-            List<List<Value>> keys = new ArrayList<>();
-            for (Row row : rows.listed(access, values, this::read)) {
+            if (rows.isEmpty(access)) {
+                return List.of();
+            }
+            listed = rows.listed(access, values, this::read);
+            nextListed = 0;
+            List<List<Value>> keys = new ArrayList<>(listed.size());
+            for (Row row : listed) {
                 keys.add(row.key);
-                listed.put(row.key, row);
-                if (access.entryOf(row.key) != null) {
+                if (access.isByKeyColumns()) {
                     covered.add(row);
                 }
             }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.replay;
 
+import org.crosswalk.model.value.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -207,9 +208,9 @@ public final class Replay {
         for (Access access : row.rel.accesses) {
             if (access.isWatched() && rows.occurrences.isLookedUp(access)) {
                 for (State state : states) {
-                    access.entries(row.key, state)
-                            .forEach(values ->
-                                    slots.add(Rows.entry(access, values).hash()));
+                    for (List<Value> values : access.entries(row.key, state)) {
+                        slots.add(Rows.entry(access, values).hash());
+                    }
                 }
             }
         }

@@ -99,7 +99,7 @@ final class Rerun {
         Said said = step.step(settled, last, now.round());
         said = speaker.rel.isEager() && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
         said = said.after(last, now);
-        Saying saying = said.equals(last) ? null : new Saying(now, said, step.dead(), null);
+        Saying saying = said.claims().size() == last.claims().size() && said.equals(last) ? null : new Saying(now, said, step.dead(), null);
         Saying same = stored != null && stored.tau().equals(now) ? stored : null;
         if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {
             stoppedAt = now;
@@ -156,7 +156,7 @@ final class Rerun {
                 old.getLast().said().stoppedAt(),
                 made.getLast().said().stoppedAt());
         if (old.size() == kept) {
-            return replace(sink);
+            return made.size() == kept ? 0 : replace(sink);
         }
         Map<Integer, Map<Change, Change>> net = new TreeMap<>();
         int rewritten = replace((peer, change) -> {

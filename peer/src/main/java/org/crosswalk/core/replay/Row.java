@@ -1,5 +1,6 @@
 package org.crosswalk.core.replay;
 
+import org.crosswalk.model.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.meaning.Packing;
@@ -62,6 +63,8 @@ public final class Row {
 
     private final ArrayList<Moment> moments = new ArrayList<>(0);
     private boolean isFolded;
+    /** No moment is later. */
+    private Tau latest = Tau.NONE;
     /** During one round of an application: the tau from which it has been changed, and the moments that it had from there on. */
     private Tau changedFrom = Tau.NEVER;
 
@@ -76,6 +79,10 @@ public final class Row {
     /** How many ordinary rows take as much of the heap. */
     public int weight() {
         return weight;
+    }
+
+    boolean is(Rel otherRel, List<Value> otherKey) {
+        return rel.index == otherRel.index && Values.areEqual(key, otherKey);
     }
 
     /** Whether readers have yet to see its latest event. */
@@ -107,6 +114,9 @@ public final class Row {
     }
 
     private int firstAfter(Tau tau) {
+        if (latest.isAtMost(tau)) {
+            return moments.size();
+        }
         int low = 0;
         for (int high = moments.size(); low < high; ) {
             int middle = (low + high) >>> 1;
@@ -138,6 +148,7 @@ public final class Row {
                 }
                 state = event.appliedTo(state, rel);
                 moments.add(new Moment(event.tau, state));
+                latest = event.tau;
             }
         }
     }
@@ -171,8 +182,9 @@ public final class Row {
         if (tau.isBefore(changedFrom) && (changedFrom.equals(Tau.NEVER) || moments.isEmpty())) {
             fold();
         }
-        List<Moment> later = moments.subList(firstAfter(tau.previous()), moments.size());
-        if (!later.isEmpty()) {
+        int kept = firstAfter(tau.previous());
+        if (kept < moments.size()) {
+            List<Moment> later = moments.subList(kept, moments.size());
             List<Moment> all = new ArrayList<>(later);
             all.removeIf(moment -> moment.tau.isAtLeast(changedFrom));
             all.addAll(replaced);
@@ -267,7 +279,7 @@ public final class Row {
         baseTau = segments == 0 ? Tau.NONE : in.tau();
         base = segments == 0 ? State.EMPTY : State.read(in);
         shownBase = segments > 0 && in.flag() ? State.read(in) : base;
-        List<Event> older = new ArrayList<>();
+        List<Event> older = new ArrayList<>(2);
         Tau tau = in.tau();
         for (Packing packing = new Packing(tau.txn()); in.hasMore(); tau = older.getLast().tau) {
             older.add(Event.read(in, tau, packing));

@@ -168,8 +168,12 @@ public final class Rows {
      * The stored index has more, and which those are depends on the order of arrival.
      */
     List<Row> listed(Access access, List<Value> values, Function<Row, State> seen) {
-        List<Row> rows = new ArrayList<>(find(access, values, null, Integer.MAX_VALUE));
-        rows.removeIf(row -> !access.lists(row.key, seen.apply(row), values));
+        List<Row> rows = new ArrayList<>(4);
+        for (Row row : find(access, values, null, Integer.MAX_VALUE)) {
+            if (access.lists(row.key, seen.apply(row), values)) {
+                rows.add(row);
+            }
+        }
         return rows;
     }
 
@@ -299,7 +303,7 @@ public final class Rows {
     /** Lists the row under the values outside its key that it takes in these states. */
     void index(Row row, State before, List<State> states) {
         for (Access access : row.rel.accesses) {
-            if (access.number() < 0 || states.isEmpty() || access.entryOf(row.key) != null) {
+            if (access.number() < 0 || states.isEmpty() || access.isByKeyColumns()) {
                 continue;
             }
             List<List<Value>> known = access.entries(row.key, before);
@@ -354,9 +358,10 @@ public final class Rows {
 
     /** Writes each changed row once. */
     public void flush() {
+        Predicate<Event> isGone = event -> event.died != 0 && !hiding.isPending(event.died);
         for (Row row : dirty) {
             batch.pace();
-            row.events.removeIf(event -> event.died != 0 && !hiding.isPending(event.died));
+            row.events.removeIf(isGone);
             archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
                 byte[] record = row.write(0, row.events.size());

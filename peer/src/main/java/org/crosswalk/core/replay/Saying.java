@@ -67,7 +67,10 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
     }
 
     static Saying read(Tau tau, Decoder in) {
-        Stamps dead = Arrays.stream(in.taus()).map(Stamps::of).reduce(Stamps.NONE, Stamps::with);
+        Stamps dead = Stamps.NONE;
+        for (int left = in.count(); left > 0; left--) {
+            dead = dead.with(Stamps.of(in.tau()));
+        }
         return new Saying(tau, Said.read(in, tau.txn()), dead, in.hasMore() ? Said.read(in, tau.txn()) : null);
     }
 }

@@ -69,6 +69,6 @@ public enum Space {
     }
 
     public Encoder key() {
-        return new Encoder().octet(code);
+        return new Encoder(52).octet(code);
     }
 }

@@ -20,7 +20,7 @@ public final class Batch {
     private static final byte[] DELETED = {};
 
     private final Store store;
-    private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<SortedKey, byte[]> writes = new TreeMap<>();
     private final Map<String, Long> counters = new HashMap<>();
     /** Each with the value that it has in the store. */
     private final Map<String, Long> changedCounters = new HashMap<>();
@@ -175,7 +175,7 @@ public final class Batch {
         changedCounters.clear();
         if (!writes.isEmpty()) {
             List<Store.Write> all = new ArrayList<>(writes.size());
-            writes.forEach((key, value) -> all.add(new Store.Write(key, unlessDeleted(value))));
+            writes.forEach((key, value) -> all.add(new Store.Write(key.bytes(), unlessDeleted(value))));
             store.write(all);
             writes.clear();
         }
@@ -186,15 +186,16 @@ public final class Batch {
     }
 
     public byte @Nullable [] get(byte[] key) {
-        byte[] written = writes.get(key);
+        byte[] written = writes.get(new SortedKey(key));
         return written == null ? store.get(key) : unlessDeleted(written);
     }
 
     private void write(byte[] key, byte[] value) {
-        byte[] before = writes.put(key, value);
+        SortedKey sorted = new SortedKey(key);
+        byte[] before = writes.put(sorted, value);
         bytesPut += key.length + value.length;
         if (!marks.isEmpty()) {
-            undoing.add(() -> writes.compute(key, (_, _) -> before));
+            undoing.add(new Restoring(sorted, before));
         }
     }
 
@@ -218,28 +219,44 @@ public final class Batch {
         return after;
     }
 
+    /** Takes back one write. */
+    private final class Restoring implements Runnable {
+        private final SortedKey key;
+        private final byte @Nullable [] before;
+
+        Restoring(SortedKey key, byte @Nullable [] before) {
+            this.key = key;
+            this.before = before;
+        }
+
+        @Override
+        public void run() {
+            writes.compute(key, (_, _) -> before);
+        }
+    }
+
     /** Weaves this turn's writes into a scan of the store. */
     private final class Weave {
         private final Store.Visitor visitor;
-        private Map.@Nullable Entry<byte[], byte[]> next;
+        private Map.@Nullable Entry<SortedKey, byte[]> next;
         private boolean going = true;
 
         Weave(byte[] from, Store.Visitor visitor) {
             this.visitor = visitor;
-            next = writes.ceilingEntry(from);
+            next = writes.ceilingEntry(new SortedKey(from));
         }
 
         boolean visitStored(byte[] key, byte[] value) {
             visitWrittenUpTo(key);
-            if (going && (next == null || !Arrays.equals(next.getKey(), key))) {
+            if (going && (next == null || !Arrays.equals(next.getKey().bytes(), key))) {
                 going = visitor.visit(key, value);
             }
             return going;
         }
 
         void visitWrittenUpTo(byte[] end) {
-            while (going && next != null && Arrays.compareUnsigned(next.getKey(), end) < 0) {
-                going = isDeleted(next.getValue()) || visitor.visit(next.getKey(), next.getValue());
+            while (going && next != null && Arrays.compareUnsigned(next.getKey().bytes(), end) < 0) {
+                going = isDeleted(next.getValue()) || visitor.visit(next.getKey().bytes(), next.getValue());
                 next = writes.higherEntry(next.getKey());
             }
         }

@@ -16,20 +16,12 @@ import org.jspecify.annotations.Nullable;
  * just what it would be if it were all done now. Its writes stay in its {@link Batch}.
  */
 public final class Branch implements Store {
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Key(byte[] bytes) implements Comparable<Key> {
-        @Override
-        public int compareTo(Key other) {
-            return Arrays.compareUnsigned(bytes, other.bytes);
-        }
-    }
-
     /** A scan reads ahead, so that none is open during a pause. */
     private static final int KEYS_AHEAD = 16;
 
     private final Store store;
     private final Set<ByteBuffer> keys = new HashSet<>();
-    private final RangeSet<Key> ranges = TreeRangeSet.create();
+    private final RangeSet<SortedKey> ranges = TreeRangeSet.create();
     private boolean isOutdated;
 
     Branch(Store store) {
@@ -56,7 +48,7 @@ public final class Branch implements Store {
             byte[] end = found.size() < KEYS_AHEAD
                     ? to
                     : new Encoder().raw(found.getLast().key()).octet(0).toBytes();
-            ranges.add(Range.closedOpen(new Key(first), new Key(end)));
+            ranges.add(Range.closedOpen(new SortedKey(first), new SortedKey(end)));
             for (Chunks.Stored next : found) {
                 if (!visitor.visit(next.key(), next.value())) {
                     return;
@@ -77,7 +69,7 @@ public final class Branch implements Store {
     /** To be called before the write is made. */
     void notice(Write write) {
         isOutdated = isOutdated
-                || ((keys.contains(ByteBuffer.wrap(write.key())) || ranges.contains(new Key(write.key())))
+                || ((keys.contains(ByteBuffer.wrap(write.key())) || ranges.contains(new SortedKey(write.key())))
                         && !Arrays.equals(store.get(write.key()), write.value()));
     }
 }

@@ -62,6 +62,10 @@ public final class Encoder {
 
     /** Short for small numbers that are not negative. */
     public Encoder number(long number) {
+        return (number & ~0x7fL) == 0 ? octet((int) number) : largeNumber(number);
+    }
+
+    private Encoder largeNumber(long number) {
         reserve(10);
         long rest = number;
         for (; (rest & ~0x7fL) != 0; rest >>>= 7) {

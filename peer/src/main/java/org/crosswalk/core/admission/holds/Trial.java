@@ -337,9 +337,10 @@ final class Trial {
 
     /** Readers may see a mixture of values that no mapping ever saw, and that the indexes therefore lack. */
     private void index(Row row) {
-        boolean mayBeMerged = rows.hasMoves(row.rel)
-                || !rows.isEmpty(plan.byBoundValue)
-                || row.key.stream().anyMatch(Unknown.NAMED::is);
+        boolean mayBeMerged = rows.hasMoves(row.rel) || !rows.isEmpty(plan.byBoundValue);
+        for (int i = 0; i < row.key.size(); i++) {
+            mayBeMerged |= Unknown.NAMED.is(row.key.get(i));
+        }
         Image image = visibility.view(row) == null || !mayBeMerged
                 ? null
                 : visibility.tables().row(row.rel, row.key);
