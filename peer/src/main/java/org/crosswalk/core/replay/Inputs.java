@@ -52,12 +52,13 @@ final class Inputs {
         long serial = filing.serialOf(row, change, counted.id);
         int few = change.body.member().isNone() ? 1 : State.MOST_MEMBERS;
         Tau deleted = firstDelete(row);
-        Set<Tally.Crossing> was = counted.tally.crossings(change.tau, few, deleted);
+        boolean isLatest = counted.tally.isLatest(change.tau, change.body.member());
+        Set<Tally.Crossing> was = isLatest ? Set.of() : counted.tally.crossings(change.tau, few, deleted);
         counted.tally.add(change.tau, change.body.member(), change.count);
         if (change.start.isSome()) {
             new MatchEnds(batch, counted.id).add(change);
         }
-        Set<Tally.Crossing> now = counted.tally.crossings(change.tau, few, deleted);
+        Set<Tally.Crossing> now = isLatest ? counted.tally.lastCrossing(deleted) : counted.tally.crossings(change.tau, few, deleted);
         counted.tell(was, now, false, serial);
         counted.tell(now, was, true, serial);
     }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.replay;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,10 +19,17 @@ import org.crosswalk.model.value.Tau;
 
 /**
  * How many matches give one gathered claim, over time: a B-tree of (tau, difference) in which each branch knows its sum and its least
- * running sum. So a difference at any tau, and finding where the count crosses zero, cost a logarithm. Only what happens while the count is low reaches the row.
+ * running sum. So a difference at any tau, and finding where the count crosses zero, cost a logarithm. The root has the latest few differences
+ * after its branch, so one that comes in order mostly costs one short record. Only what happens while the count is low reaches the row.
  */
 public final class Tally {
     private static final int WIDTH = 24;
+    private static final int MOST_IN_ROOT = 12;
+
+    // What the entries of a node are.
+    private static final int BRANCHES = 0;
+    private static final int DIFFERENCES = 1;
+    private static final int BRANCH_THEN_DIFFERENCES = 2;
 
     /** In a leaf {@code child} is 0. */
     public record Entry(Tau tau, Tau member, long sum, long least, int child) {}
@@ -33,6 +41,7 @@ public final class Tally {
     private final long id;
     private final List<Entry> root;
     private final Map<Integer, List<Entry>> nodes = new HashMap<>(0);
+    private final Set<Integer> changed = new HashSet<>(0);
     private int lastNode;
 
     public Tally(Batch batch, long id) {
@@ -55,11 +64,28 @@ public final class Tally {
         return root.isEmpty() ? 0 : summary(root, 0).sum;
     }
 
+    /** Whether a difference comes after all that there have been. */
+    boolean isLatest(Tau tau, Tau member) {
+        return root.isEmpty() || (root.getLast().child == 0 && compare(root.getLast(), tau, member) < 0);
+    }
+
+    private static int compare(Entry entry, Tau tau, Tau member) {
+        return entry.tau.equals(tau) ? entry.member.compareTo(member) : entry.tau.compareTo(tau);
+    }
+
     /** What the row hears from this tau on: all that happens while the count is below {@code few}, or after it was first deleted. */
     Set<Crossing> crossings(Tau from, int few, Tau deleted) {
         Set<Crossing> found = new LinkedHashSet<>(2);
         crossings(root, from, few, deleted, 0, found);
         return found;
+    }
+
+    /** What it hears of the latest difference. */
+    Set<Crossing> lastCrossing(Tau deleted) {
+        Entry last = root.getLast();
+        long total = total();
+        int kind = State.kindOfCount(total - last.sum, total, last.member, deleted.isBefore(last.tau.txn()));
+        return kind < 0 ? Set.of() : Set.of(new Crossing(last.tau, last.member, kind));
     }
 
     private void crossings(List<Entry> node, Tau from, int few, Tau deleted, long count, Set<Crossing> found) {
@@ -93,30 +119,57 @@ public final class Tally {
     }
 
     void add(Tau tau, Tau member, long more) {
-        add(root, tau, member, more);
-        if (root.size() > WIDTH) {
-            List<Entry> all = new ArrayList<>(root);
-            root.clear();
-            store(root, 0, all, ++lastNode);
+        // A root of format 10 may have only branches, and so does not say where they end.
+        if (!root.isEmpty() && root.getLast().child != 0 && compare(lastOf(root), tau, member) < 0) {
+            root.add(new Entry(tau, member, more, more, 0));
+        } else {
+            add(root, tau, member, more);
         }
+        if (root.size() > MOST_IN_ROOT || (root.size() > 1 && root.get(1).child != 0)) {
+            shortenRoot();
+        }
+        for (int number : changed) {
+            write(number, node(number));
+        }
+        changed.clear();
         write(0, root);
+    }
+
+    private Entry lastOf(List<Entry> node) {
+        return node.getLast().child == 0 ? node.getLast() : lastOf(node(node.getLast().child));
+    }
+
+    /** Leaves it one branch, and the latest difference. */
+    private void shortenRoot() {
+        List<Entry> older = root.subList(0, root.size() - (root.getLast().child == 0 ? 1 : 0));
+        List<Entry> top = new ArrayList<>();
+        for (Entry entry : older) {
+            if (entry.child != 0) {
+                top.add(entry);
+            } else {
+                add(top, entry.tau, entry.member, entry.sum);
+            }
+        }
+        while (top.size() > 1 || top.getFirst().child == 0) {
+            List<Entry> below = top;
+            top = new ArrayList<>();
+            store(top, 0, below, ++lastNode);
+        }
+        older.clear();
+        root.addAll(0, top);
     }
 
     private void add(List<Entry> node, Tau tau, Tau member, long more) {
         int at = node.size() - 1;
-        while (at >= 0
-                && (node.get(at).tau.isAfter(tau)
-                        || (node.get(at).tau.equals(tau) && node.get(at).member.isAfter(member)))) {
+        while (at >= 0 && compare(node.get(at), tau, member) > 0) {
             at--;
         }
-        if (!node.isEmpty() && node.getFirst().child != 0) {
+        if (!node.isEmpty() && node.get(Math.max(at, 0)).child != 0) {
             at = Math.max(at, 0);
             int number = node.remove(at).child;
             add(node(number), tau, member, more);
             store(node, at, node(number), number);
-        } else if (at >= 0
-                && node.get(at).tau.equals(tau)
-                && node.get(at).member.equals(member)) {
+        } else if (at >= 0 && compare(node.get(at), tau, member) == 0) {
             node.set(at, new Entry(tau, member, node.get(at).sum + more, node.get(at).sum + more, 0));
         } else {
             node.add(at + 1, new Entry(tau, member, more, more, 0));
@@ -130,7 +183,8 @@ public final class Tally {
             store(parent, at, new ArrayList<>(upper), ++lastNode);
             upper.clear();
         }
-        write(number, child);
+        nodes.put(number, child);
+        changed.add(number);
         parent.add(at, summary(child, number));
     }
 
@@ -158,13 +212,13 @@ public final class Tally {
         if (record != null) {
             Decoder in = new Decoder(record);
             lastNode = Math.max(lastNode, in.integer());
-            boolean isLeaf = in.flag();
+            int shape = in.octet();
             for (Tau tau = Tau.NONE; in.hasMore(); ) {
                 tau = in.tau(tau);
                 Tau member = in.flag() ? in.tau(tau) : Tau.NONE;
                 long sum = in.signed();
                 node.add(
-                        isLeaf
+                        shape == DIFFERENCES || (shape == BRANCH_THEN_DIFFERENCES && !node.isEmpty())
                                 ? new Entry(tau, member, sum, sum, 0)
                                 : new Entry(tau, member, sum, in.signed(), in.integer()));
             }
@@ -173,7 +227,7 @@ public final class Tally {
     }
 
     private void write(int number, List<Entry> node) {
-        Encoder out = new Encoder(16 + 16 * node.size()).number(lastNode).flag(node.getFirst().child == 0);
+        Encoder out = new Encoder(16 + 16 * node.size()).number(lastNode).octet(node.getFirst().child == 0 ? DIFFERENCES : node.getLast().child == 0 ? BRANCH_THEN_DIFFERENCES : BRANCHES);
         Tau tau = Tau.NONE;
         for (Entry entry : node) {
             out.tau(entry.tau, tau).flag(entry.member.isSome());
