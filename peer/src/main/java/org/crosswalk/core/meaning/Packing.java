@@ -174,7 +174,7 @@ public final class Packing {
 
     private void write(Encoder out, Value value) {
         int known = 0;
-        while (known < valueCount && (values[known].getClass() != value.getClass() || !values[known].equals(value))) {
+        while (known < valueCount && !value.equals(values[known])) {
             known++;
         }
         if (known < valueCount) {
