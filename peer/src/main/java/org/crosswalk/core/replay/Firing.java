@@ -1,12 +1,12 @@
 package org.crosswalk.core.replay;
 
-import java.util.function.BiConsumer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.store.Decoder;

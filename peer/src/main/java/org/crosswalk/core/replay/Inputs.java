@@ -58,7 +58,8 @@ final class Inputs {
         if (change.start.isSome()) {
             new MatchEnds(batch, counted.id).add(change);
         }
-        Set<Tally.Crossing> now = isLatest ? counted.tally.lastCrossing(deleted) : counted.tally.crossings(change.tau, few, deleted);
+        Set<Tally.Crossing> now =
+                isLatest ? counted.tally.lastCrossing(deleted) : counted.tally.crossings(change.tau, few, deleted);
         counted.tell(was, now, false, serial);
         counted.tell(now, was, true, serial);
     }

@@ -1,6 +1,5 @@
 package org.crosswalk.core.replay;
 
-import org.crosswalk.model.value.Value;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Applies changes to timelines, whatever their tau, and runs the rules within this peer to their end. It knows no waves and no holds. */

@@ -99,7 +99,9 @@ final class Rerun {
         Said said = step.step(settled, last, now.round());
         said = speaker.rel.isEager() && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
         said = said.after(last, now);
-        Saying saying = said.claims().size() == last.claims().size() && said.equals(last) ? null : new Saying(now, said, step.dead(), null);
+        Saying saying = said.claims().size() == last.claims().size() && said.equals(last)
+                ? null
+                : new Saying(now, said, step.dead(), null);
         Saying same = stored != null && stored.tau().equals(now) ? stored : null;
         if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {
             stoppedAt = now;

@@ -1,6 +1,5 @@
 package org.crosswalk.core.replay;
 
-import org.crosswalk.model.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.meaning.Packing;
@@ -10,6 +9,7 @@ import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A keyed item: a checkpoint, and the events since in the order of tau. Older events are in segments of the same form. */

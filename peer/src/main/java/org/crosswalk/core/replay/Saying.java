@@ -1,6 +1,5 @@
 package org.crosswalk.core.replay;
 
-import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Stamps;

@@ -1,8 +1,8 @@
 package org.crosswalk.core.replay;
 
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -227,7 +227,12 @@ public final class Tally {
     }
 
     private void write(int number, List<Entry> node) {
-        Encoder out = new Encoder(16 + 16 * node.size()).number(lastNode).octet(node.getFirst().child == 0 ? DIFFERENCES : node.getLast().child == 0 ? BRANCH_THEN_DIFFERENCES : BRANCHES);
+        Encoder out = new Encoder(16 + 16 * node.size())
+                .number(lastNode)
+                .octet(
+                        node.getFirst().child == 0
+                                ? DIFFERENCES
+                                : node.getLast().child == 0 ? BRANCH_THEN_DIFFERENCES : BRANCHES);
         Tau tau = Tau.NONE;
         for (Entry entry : node) {
             out.tau(entry.tau, tau).flag(entry.member.isSome());

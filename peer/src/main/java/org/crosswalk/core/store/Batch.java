@@ -256,7 +256,8 @@ public final class Batch {
 
         void visitWrittenUpTo(byte[] end) {
             while (going && next != null && Arrays.compareUnsigned(next.getKey().bytes(), end) < 0) {
-                going = isDeleted(next.getValue()) || visitor.visit(next.getKey().bytes(), next.getValue());
+                going = isDeleted(next.getValue())
+                        || visitor.visit(next.getKey().bytes(), next.getValue());
                 next = writes.higherEntry(next.getKey());
             }
         }
