@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Ready;
-import org.crosswalk.core.store.Store;
+import org.crosswalk.host.rocks.Syncs;
 import org.crosswalk.host.link.Links;
 import org.crosswalk.host.link.Loop;
 import org.crosswalk.host.link.Receiver;
@@ -30,7 +30,7 @@ final class Driver implements Receiver {
     private record Turn(Ready ready, Status status, List<Runnable> answers) {}
 
     private final Engine engine;
-    private final Store store;
+    private final Syncs store;
     private final Links links;
     private final Loop loop;
     private final StepPublisher steps;
@@ -61,7 +61,7 @@ final class Driver implements Receiver {
     private volatile boolean isStopped;
     private volatile Status status;
 
-    Driver(Engine engine, Store store, Links links, StepPublisher steps, Meters meters) {
+    Driver(Engine engine, Syncs store, Links links, StepPublisher steps, Meters meters) {
         this.engine = engine;
         this.store = store;
         this.links = links;
@@ -113,7 +113,12 @@ final class Driver implements Receiver {
 
     /** Asks the engine something after its next turn, and answers once all that the engine knew then is on disk. */
     <T> CompletableFuture<T> read(Function<Engine, T> question) {
-        return requests.openRead(answer -> add(() -> reads.add(_ -> ask(question, answer)), 0));
+        return read(question, 0);
+    }
+
+    /** The same, but it waits so long for a turn that is taken anyway. */
+    <T> CompletableFuture<T> read(Function<Engine, T> question, long patienceMs) {
+        return requests.openRead(answer -> add(() -> reads.add(_ -> ask(question, answer)), patienceMs));
     }
 
     private <T> Runnable ask(Function<Engine, T> question, CompletableFuture<T> answer) {
@@ -234,7 +239,11 @@ final class Driver implements Receiver {
         meters.turns.addSince(startNs);
         if (ready.mustSync() || !answers.isEmpty()) {
             long syncStartNs = System.nanoTime();
-            store.sync();
+            if (ready.answers().isEmpty() && answers.isEmpty()) {
+                store.syncRelayed();
+            } else {
+                store.sync();
+            }
             meters.syncs.addSince(syncStartNs);
         }
         return new Turn(ready, after, answers);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One opening of a peer's data: the store, the engine on it, its driver and its tables. Any thread may call it. */
 public final class Instance {
     private static final long HOUSEKEEPING_PATIENCE_MS = 1000;
+    private static final long VERSION_PATIENCE_MS = 500;
 
     private final RocksStore store;
     private final Links links;
@@ -119,7 +120,7 @@ public final class Instance {
         long writes = store.writeCount();
         if (asked.isDone() && writes != writesWhenAsked) {
             writesWhenAsked = writes;
-            asked = read(_ -> DiskState.versionOf(store)).thenAccept(synced -> version = synced);
+            asked = driver.read(_ -> DiskState.versionOf(store), patienceMs > 0 ? 0 : VERSION_PATIENCE_MS).thenAccept(synced -> version = synced);
         }
         asked.exceptionally(_ -> null)
                 .completeOnTimeout(null, patienceMs, MILLISECONDS)

@@ -1,5 +1,10 @@
 package org.crosswalk.host.rocks;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import org.jspecify.annotations.Nullable;
+import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,25 +19,37 @@ import java.util.stream.Stream;
 /**
  * The numbered batches that RocksDB may not yet have flushed, in {@link Segment}s. A segment is named for its first
  * number, and is begun only when all earlier batches are durable. One thread uses it.
+ *
+ * <p>A power cut may tear what was not synced, and damage to the last synced batches must not pass for that. So a sync either
+ * {@linkplain #sync moves a mark} after them, or {@linkplain #syncWithSpare writes them twice}.
  */
 final class BatchLog implements AutoCloseable {
     static final int SEGMENT_BYTES = 4 << 20;
 
     private static final String MARK = "synced-v2";
+
+    /** Like the mark, but never synced. It is for the syncs that leave the mark behind, and outlasts only a crash of the process. */
+    private static final String HINT = "synced-hint-v1";
+
     private static final Pattern NAME = Pattern.compile("batches-v1-(\\d{1,18})\\.log");
 
     private final Path folder;
     private final SyncMark mark;
+    private final ByteBuffer tail = Segment.newTail();
     private final NavigableSet<Long> firstNumbers = new TreeSet<>();
     private Segment segment;
     private long last;
     private long synced;
+    private long marked;
+    private @Nullable FileChannel hint;
 
     /** Replaces the log that is there, all of which RocksDB must have flushed. */
     BatchLog(Path folder, long flushed) throws IOException {
         this.folder = folder;
         last = flushed;
         synced = flushed;
+        marked = flushed;
+        Files.deleteIfExists(folder.resolve(HINT));
         mark = new SyncMark(folder.resolve(MARK));
         try {
             mark.write(flushed);
@@ -53,7 +70,7 @@ final class BatchLog implements AutoCloseable {
      */
     static List<byte[]> readAfter(Path folder, long flushed) throws IOException {
         List<byte[]> unflushed = new ArrayList<>();
-        long synced = SyncMark.read(folder.resolve(MARK));
+        long synced = Math.max(SyncMark.read(folder.resolve(MARK)), SyncMark.read(folder.resolve(HINT)));
         for (long first : firstNumbersIn(folder)) {
             Segment.Found found = Segment.read(folder.resolve(name(first)), first);
             long known = flushed + unflushed.size() + 1 - first;
@@ -84,8 +101,25 @@ final class BatchLog implements AutoCloseable {
         if (synced < last) {
             segment.sync();
             synced = last;
-            mark.write(synced);
         }
+        if (marked < synced) {
+            mark.write(synced);
+            marked = synced;
+        }
+    }
+
+    /** It flushes the disk once, where {@link #sync} does so twice, unless there is much to write. */
+    void syncWithSpare() throws IOException {
+        if (synced == last) {
+            return;
+        } else if (!segment.hasRoomForSpare()) {
+            sync();
+            return;
+        }
+        segment.syncWithSpare();
+        synced = last;
+        hint = hint != null ? hint : FileChannel.open(folder.resolve(HINT), CREATE, WRITE);
+        hint.write(SyncMark.encode(synced), 0);
     }
 
     boolean isSegmentFull() {
@@ -104,14 +138,14 @@ final class BatchLog implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (mark) {
+        try (mark; var _ = hint) {
             segment.close();
         }
     }
 
     private Segment beginSegment() throws IOException {
         firstNumbers.add(nextNumber());
-        return new Segment(folder, name(nextNumber()));
+        return new Segment(folder, name(nextNumber()), tail);
     }
 
     private static String name(long firstNumber) {

@@ -21,7 +21,7 @@ import org.rocksdb.WriteBatch;
  * The store on RocksDB, which keeps no log of its own: a {@link BatchLog} holds what it has not flushed. One thread at a
  * time reads, writes and syncs it; others may copy it. Failures are {@link StoreException}s.
  */
-public final class RocksStore implements Store, AutoCloseable {
+public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
     private static final String MARK_OF_FORMAT_4 = "synced-v1";
 
@@ -178,6 +178,15 @@ public final class RocksStore implements Store, AutoCloseable {
     public void sync() {
         try {
             log.sync();
+        } catch (IOException e) {
+            throw StoreException.of(e);
+        }
+    }
+
+    @Override
+    public void syncRelayed() {
+        try {
+            log.syncWithSpare();
         } catch (IOException e) {
             throw StoreException.of(e);
         }

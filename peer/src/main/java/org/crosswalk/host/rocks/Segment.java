@@ -1,7 +1,6 @@
 package org.crosswalk.host.rocks;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of the {@link BatchLog}: records, and then zeros. A record is a CRC-32C of the rest of it, the length of its
  * batch, its number, the last number that had been synced when it was written, and the batch.
+ *
+ * <p>The block after the last record may begin a <i>spare</i>: a CRC-32C, a length, and a copy of the blocks before it. Later records
+ * overwrite it.
  */
 final class Segment implements AutoCloseable {
     /**
@@ -34,22 +36,42 @@ final class Segment implements AutoCloseable {
     /** A sync of blocks that were written before need not wait for the file system's own journal. */
     private static final int ROOM_AHEAD_BYTES = 256 << 10;
 
+    private static final ByteBuffer ZEROS = Blocks.allocate(ROOM_AHEAD_BYTES);
+    private static final int TAIL_BYTES = 256 << 10;
+    private static final int SPARE_HEADER_BYTES = 8;
+
     private final Path path;
-    private final RandomAccessFile file;
+    private final Blocks file;
     private final @Nullable Object identity;
-    private long usedBytes;
+
+    /** The file's bytes from {@link #tailAt} on, which is the start of a block. */
+    private final ByteBuffer tail;
+
+    private long tailAt;
+    private long writtenBytes;
+    private long syncedBytes;
     private long preparedBytes;
 
+    /** The checksum of the first record. Those of spares are mixed with it, so that no user's text can pass for one. */
+    private int salt;
+
     /** Once it returns, the file's name outlasts a power cut. */
-    Segment(Path folder, String name) throws IOException {
+    Segment(Path folder, String name, ByteBuffer tail) throws IOException {
+        this.tail = tail.clear();
         path = Files.createFile(folder.resolve(name));
         identity = identityOf(path);
         PrivateFiles.sync(folder);
-        file = new RandomAccessFile(path.toFile(), "rw");
+        file = new Blocks(path);
+    }
+
+    /** A buffer for one segment after another. */
+    static ByteBuffer newTail() {
+        return Blocks.allocate(TAIL_BYTES);
     }
 
     static Found read(Path path, long firstNumber) throws IOException {
         byte[] bytes = Files.readAllBytes(path);
+        mendFromSpares(bytes);
         ByteBuffer fields = ByteBuffer.wrap(bytes);
         List<byte[]> batches = new ArrayList<>();
         long synced = 0;
@@ -76,28 +98,86 @@ final class Segment implements AutoCloseable {
         return new Found(batches, synced);
     }
 
+    private static void mendFromSpares(byte[] bytes) {
+        ByteBuffer fields = ByteBuffer.wrap(bytes);
+        for (int at = Blocks.BYTES; at <= bytes.length - SPARE_HEADER_BYTES; at += Blocks.BYTES) {
+            int length = fields.getInt(at + LENGTH_AT);
+            int copyAt = at + SPARE_HEADER_BYTES;
+            if (length > 0
+                    && length <= Math.min(TAIL_BYTES, Math.min(at, bytes.length - copyAt))
+                    && fields.getInt(at) == spareChecksum(fields.getInt(0), fields.slice(copyAt, length))) {
+                System.arraycopy(bytes, copyAt, bytes, at - Blocks.roundUp(length), length);
+            }
+        }
+    }
+
     void append(long number, long synced, byte[] batch) throws IOException {
         ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + batch.length)
                 .putInt(LENGTH_AT, batch.length)
                 .putLong(NUMBER_AT, number)
                 .putLong(SYNCED_AT, synced)
                 .put(HEADER_BYTES, batch);
-        file.write(record.putInt(0, checksum(record.array(), 0, batch.length)).array());
-        usedBytes += record.capacity();
-        if (usedBytes > preparedBytes) {
-            file.write(new byte[ROOM_AHEAD_BYTES]);
-            file.seek(usedBytes);
-            preparedBytes = usedBytes + ROOM_AHEAD_BYTES;
+        record.putInt(0, checksum(record.array(), 0, batch.length));
+        salt = usedBytes() == 0 ? record.getInt(0) : salt;
+        for (int at = 0, part; at < record.capacity(); at += part) {
+            part = Math.min(tail.remaining(), record.capacity() - at);
+            tail.put(record.array(), at, part);
+            if (!tail.hasRemaining()) {
+                writeTail(TAIL_BYTES);
+            }
         }
     }
 
     long usedBytes() {
-        return usedBytes;
+        return tailAt + tail.position();
+    }
+
+    void sync() throws IOException {
+        syncTail(padded(tail.position()));
+    }
+
+    /** Whether a spare can hold all that is not synced. */
+    boolean hasRoomForSpare() {
+        return syncedBytes > 0
+                && syncedBytes >= tailAt
+                && Blocks.roundUp(tail.position()) + SPARE_HEADER_BYTES + tail.position() <= TAIL_BYTES;
+    }
+
+    /** Syncs the last records twice over, in one write. */
+    void syncWithSpare() throws IOException {
+        int length = tail.position();
+        int at = padded(length);
+        tail.putInt(at, spareChecksum(salt, tail.slice(0, length)))
+                .putInt(at + LENGTH_AT, length)
+                .put(at + SPARE_HEADER_BYTES, tail, 0, length);
+        syncTail(padded(at + SPARE_HEADER_BYTES + length));
+    }
+
+    /** Fills the tail with zeros from here to the end of a block, and returns that end. */
+    private int padded(int at) {
+        tail.put(at, ZEROS, 0, Blocks.roundUp(at) - at);
+        return Blocks.roundUp(at);
+    }
+
+    /** Only a last block that is not full stays in the tail. */
+    private void writeTail(int bytes) throws IOException {
+        file.write(tail, bytes, tailAt);
+        writtenBytes = usedBytes();
+        int full = tail.position() / Blocks.BYTES * Blocks.BYTES;
+        tail.flip().position(full).compact();
+        tailAt += full;
     }
 
     /** A file that has been deleted or replaced still takes writes, which no start would find. */
-    void sync() throws IOException {
-        file.getChannel().force(false);
+    private void syncTail(int bytes) throws IOException {
+        long end = tailAt + bytes;
+        writeTail(bytes);
+        if (end > preparedBytes) {
+            file.write(ZEROS, ROOM_AHEAD_BYTES, end);
+            preparedBytes = end + ROOM_AHEAD_BYTES;
+        }
+        file.sync();
+        syncedBytes = usedBytes();
         if (!Objects.equals(identity, identityOf(path))) {
             throw new IOException(path + " has been replaced");
         }
@@ -109,7 +189,19 @@ final class Segment implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (file) {
+            if (writtenBytes < usedBytes()) {
+                writeTail(padded(tail.position()));
+            }
+        } catch (IOException _) {
+            // Nothing rests on records that were never synced, and the store of a full disk has to close too.
+        }
+    }
+
+    private static int spareChecksum(int salt, ByteBuffer copy) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(copy);
+        return (int) checksum.getValue() ^ salt;
     }
 
     private static int checksum(byte[] bytes, int recordAt, int length) {

@@ -1,11 +1,7 @@
 package org.crosswalk.host.rocks;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -16,21 +12,26 @@ import java.nio.file.Path;
 final class SyncMark implements AutoCloseable {
     private static final int BYTES = 2 * Long.BYTES;
 
-    private final FileChannel file;
+    private final ByteBuffer block = Blocks.allocate(Blocks.BYTES);
+    private final Blocks file;
 
     SyncMark(Path path) throws IOException {
-        file = FileChannel.open(path, CREATE, WRITE);
+        file = new Blocks(path);
     }
 
     static long read(Path path) throws IOException {
         ByteBuffer bytes = ByteBuffer.wrap(Files.exists(path) ? Files.readAllBytes(path) : new byte[0]);
-        boolean whole = bytes.capacity() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
+        boolean whole = bytes.capacity() >= BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
         return whole ? bytes.getLong(0) : 0;
     }
 
+    static ByteBuffer encode(long number) {
+        return ByteBuffer.allocate(BYTES).putLong(number).putLong(~number).flip();
+    }
+
     void write(long number) throws IOException {
-        file.write(ByteBuffer.allocate(BYTES).putLong(number).putLong(~number).flip(), 0);
-        file.force(false);
+        file.write(block.put(0, encode(number), 0, BYTES), Blocks.BYTES, 0);
+        file.sync();
     }
 
     @Override

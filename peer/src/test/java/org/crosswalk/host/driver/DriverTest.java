@@ -1,5 +1,6 @@
 package org.crosswalk.host.driver;
 
+import org.crosswalk.host.rocks.Syncs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
@@ -52,16 +53,13 @@ class DriverTest {
         network = new TestNetwork(folder).campus("north").read();
         new Issuer(folder, network).ensure(List.of("north"));
         store = RocksStore.open(folder.resolve("store"));
-        Store disk = (Store) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("sync")) {
-                        syncs.acquire();
-                        if (isDiskBroken) {
-                            throw new IllegalStateException("the disk is broken");
-                        }
-                    }
-                    return method.invoke(store, arguments);
-                });
+        Syncs disk = () -> {
+            syncs.acquireUninterruptibly();
+            if (isDiskBroken) {
+                throw new IllegalStateException("the disk is broken");
+            }
+            store.sync();
+        };
         Engine engine = new PeerEngine(
                 network, new Identity("north", new byte[32], new byte[32], false, 1), store, Limits.USUAL);
         Links links = Links.start(network, "north", new Keyring(Credentials.of(folder, "north")), sockets);

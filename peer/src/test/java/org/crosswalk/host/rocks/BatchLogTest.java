@@ -59,14 +59,7 @@ class BatchLogTest {
                 durable = Files.readAllBytes(segment);
                 written = write(store, written, random.nextInt(6), 900);
             }
-            byte[] bytes = Files.readAllBytes(segment);
-            byte[] before = Arrays.copyOf(durable, bytes.length);
-            for (int at = 0; at + SECTOR_BYTES <= bytes.length; at += SECTOR_BYTES) {
-                if (random.nextInt(4) == 0) {
-                    System.arraycopy(before, at, bytes, at, SECTOR_BYTES);
-                }
-            }
-            Files.write(segment, bytes);
+            Files.write(segment, torn(durable, Files.readAllBytes(segment), random));
             kept = batchesKept();
             assertThat(kept).isBetween(synced, written);
             lost += written - kept;
@@ -156,6 +149,74 @@ class BatchLogTest {
         RocksStoreTest.flipByte(segments().getLast(), 30);
 
         assertRefused();
+    }
+
+    @Test
+    void damageToTheLastRelayedRecordsIsMendedAfterAPowerCut() throws IOException {
+        int end = relay(3, 1_500);
+        Files.delete(folder.resolve("synced-hint-v1"));
+        for (int offset = end / 3; offset < 4 * Blocks.BYTES; offset += 97) {
+            RocksStoreTest.flipByte(segments().getLast(), offset);
+            assertThat(BatchLog.readAfter(folder, 0)).hasSize(3);
+            RocksStoreTest.flipByte(segments().getLast(), offset);
+        }
+        byte[] bytes = Files.readAllBytes(segments().getLast());
+        Arrays.fill(bytes, Blocks.BYTES, 2 * Blocks.BYTES, (byte) 0);
+        Files.write(segments().getLast(), bytes);
+        assertThat(batchesKept()).isEqualTo(3);
+    }
+
+    @Test
+    void relayedRecordsThatAreGoneWithTheirSpareAreRefused() throws IOException {
+        int end = relay(3, 1_500);
+        Files.write(segments().getLast(), Arrays.copyOf(Files.readAllBytes(segments().getLast()), end - 100));
+        assertRefused();
+    }
+
+    /** Any sectors of the last write may be missing, and then hold what they did before, which may be an earlier spare. */
+    @Test
+    void aPowerCutInARelayedSyncKeepsAllEarlierOnes() throws IOException {
+        Random random = new Random(4);
+        try (BatchLog log = new BatchLog(folder, 0)) {
+            List<byte[]> batches = new ArrayList<>();
+            Path cut = Files.createDirectory(folder.resolve("cut"));
+            for (int sync = 0; sync < 60; sync++) {
+                int synced = batches.size();
+                byte[] durable = Files.readAllBytes(segments().getLast());
+                for (int more = 1 + random.nextInt(3); more > 0; more--) {
+                    batches.add(RocksStoreTest.bytes(random, random.nextInt(sync % 20 == 9 ? 300_000 : 5_000)));
+                    log.append(batches.getLast());
+                }
+                log.syncWithSpare();
+                assertThat(BatchLog.readAfter(folder, 0)).containsExactlyElementsOf(batches);
+                Files.write(
+                        cut.resolve("batches-v1-1.log"),
+                        torn(durable, Files.readAllBytes(segments().getLast()), random));
+                List<byte[]> kept = BatchLog.readAfter(cut, 0);
+                assertThat(kept).containsExactlyElementsOf(batches.subList(0, Math.max(synced, kept.size())));
+            }
+        }
+    }
+
+    private static byte[] torn(byte[] durable, byte[] bytes, Random random) {
+        byte[] before = Arrays.copyOf(durable, bytes.length);
+        for (int at = 0; at + SECTOR_BYTES <= bytes.length; at += SECTOR_BYTES) {
+            if (random.nextInt(4) == 0) {
+                System.arraycopy(before, at, bytes, at, SECTOR_BYTES);
+            }
+        }
+        return bytes;
+    }
+
+    /** Returns about where the records end. */
+    private int relay(int count, int bytes) throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            for (int last = 0; last < count; last++) {
+                write(store, last, 1, bytes);
+                store.syncRelayed();
+            }
+        }
+        return count * bytes;
     }
 
     @Test
