@@ -17,13 +17,33 @@ public record Sources(SortedMap<String, String> files) {
     public static Sources of(Path folder) {
         NetworkFolder disk = new NetworkFolder(folder);
         SortedMap<String, String> files = new TreeMap<>();
-        Stream.of("peers", "mappings")
-                .flatMap(part -> disk.list(part).stream())
-                .filter(file -> !NetworkFolder.isHidden(file))
+        visibleFiles(disk)
                 .filter(file ->
                         NetworkFolder.holdsMappings(file) || file.matches("peers/[^/]+/(schema\\.sql|peer\\.toml)"))
                 .forEach(file -> files.put(file, disk.read(file)));
         return new Sources(files);
+    }
+
+    private static Stream<String> visibleFiles(NetworkFolder disk) {
+        return Stream.of("peers", "mappings")
+                .flatMap(part -> disk.list(part).stream())
+                .filter(file -> !NetworkFolder.isHidden(file));
+    }
+
+    /** Whether a folder has just these texts, and no other file that {@link NetworkReader} objects to. It parses nothing. */
+    public boolean areThoseOf(Path folder) {
+        try {
+            return equals(of(folder))
+                    && visibleFiles(new NetworkFolder(folder))
+                            .noneMatch(file -> NetworkFolder.isMisnamedMappings(file) || isOfAnotherPeer(file));
+        } catch (Mistake _) {
+            return false;
+        }
+    }
+
+    private boolean isOfAnotherPeer(String file) {
+        String[] parts = file.split("/", -1);
+        return parts.length > 2 && parts[0].equals("peers") && !files.containsKey("peers/" + parts[1] + "/peer.toml");
     }
 
     public Network read() {

@@ -98,7 +98,12 @@ record Editions(Sources last, List<Step> steps) {
 
     /** The definition that is in force, with all that it follows. */
     Network network() {
-        List<Network> newestFirst = new ArrayList<>(List.of(last.read()));
+        return network(last.read());
+    }
+
+    /** The same, for a caller that has read the last files. */
+    Network network(Network lastRead) {
+        List<Network> newestFirst = new ArrayList<>(List.of(lastRead));
         Sources sources = last;
         for (Step step : steps.reversed()) {
             sources = step.before(sources);

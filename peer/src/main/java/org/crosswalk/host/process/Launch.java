@@ -63,6 +63,9 @@ public record Launch(Sources sources, Network network, String warning, boolean i
         Sources inForce = applied.sources();
         Network before = inForce.read();
 
+        if (inForce.areThoseOf(folder)) {
+            return new Launch(inForce, before, "", false);
+        }
         boolean isAdding = false;
         try {
             Sources edited = applied.proposed();
