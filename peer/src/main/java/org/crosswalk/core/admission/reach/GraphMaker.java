@@ -37,7 +37,19 @@ final class GraphMaker {
         ANY
     }
 
-    private record Reader(Atom atom, Head[] heads) {}
+    private record Reader(Atom atom, List<Way> ways) {}
+
+    /** From an atom to one head. It remembers what it passes on, since many nodes ask the same. */
+    private record Way(Head head, boolean keepsKey, Passage passage, Map<Integer, int[]> known) {
+        /** Pairs of an effect, and how it is passed on. */
+        int[] pass(int effect, boolean isConstant) {
+            return known.computeIfAbsent(2 * effect + (isConstant ? 1 : 0), _ -> {
+                IntStream.Builder pairs = IntStream.builder();
+                passage.pass(effect, isConstant, (next, how) -> pairs.add(next).add(how));
+                return pairs.build().toArray();
+            });
+        }
+    }
 
     private final Plan plan;
     private final Subjects subjects;
@@ -55,9 +67,12 @@ final class GraphMaker {
         for (int number = 0; number < plan.mappings.size(); number++) {
             Mapping mapping = plan.mappings.get(number);
             for (Atom atom : leavesLaptop(plan, mapping) ? List.<Atom>of() : mapping.body()) {
-                readersOfTable
-                        .computeIfAbsent(plan.id(mapping.source(), atom.table()), _ -> new ArrayList<>())
-                        .add(new Reader(atom, plan.heads(number)));
+                int table = plan.id(mapping.source(), atom.table());
+                List<Way> ways = new ArrayList<>();
+                for (Head head : plan.heads(number)) {
+                    ways.add(new Way(head, keepsKey(table, atom, head), new Passage(atom, head), new HashMap<>()));
+                }
+                readersOfTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(new Reader(atom, ways));
             }
         }
     }
@@ -109,19 +124,19 @@ final class GraphMaker {
                                     contradicted, reader.atom.table().key()))) {
                 continue;
             }
-            for (Head head : reader.heads) {
-                Keyed keyed = !keepsKey(node.table, reader.atom, head)
+            for (Way way : reader.ways) {
+                Head head = way.head;
+                Keyed keyed = !way.keepsKey
                         ? Keyed.ANY
                         : isOfRival && node.keyed == Keyed.SAME ? Keyed.RIVAL : node.keyed;
                 boolean keepsSubject = subjects.isSubject(Atoms.term(reader.atom, node.subjectColumn), head);
                 boolean isGuarded = keepsSubject
                         && head.guard != null
                         && !head.mapping.source().equals(head.mapping.target());
-                new Passage(reader.atom, head)
-                        .pass(
-                                isOfRival ? Effect.ENDS : node.effect,
-                                isConstant,
-                                (effect, how) -> addEdges(head, keepsSubject, keyed, effect, how, isGuarded, edges));
+                int[] passed = way.pass(isOfRival ? Effect.ENDS : node.effect, isConstant);
+                for (int at = 0; at < passed.length; at += 2) {
+                    addEdges(head, keepsSubject, keyed, passed[at], passed[at + 1], isGuarded, edges);
+                }
             }
         }
         return edges.build().toArray();
@@ -129,7 +144,7 @@ final class GraphMaker {
 
     /** The columns in which the atom asks for another constant. */
     private static List<Integer> contradicted(List<Term> constants, Atom atom) {
-        return constants.stream()
+        return constants.isEmpty() ? List.of() : constants.stream()
                 .filter(constant ->
                         Atoms.term(atom, constant.column()) instanceof Literal other && !other.equals(constant.value()))
                 .map(Term::column)
