@@ -46,7 +46,8 @@ public final class Service implements AutoCloseable {
         // A folder that cannot be written may have no record.
         AppliedFile.Contents inForce =
                 applied.digest().isEmpty() ? AppliedFile.Contents.first(launch.sources()) : applied.record();
-        network = inForce.editions().network();
+        Editions editions = inForce.editions();
+        network = editions.last().equals(launch.sources()) ? editions.network(launch.network()) : editions.network();
         seen = inForce.version();
         peer = RunningPeer.start(folder, network, name, data);
         Bundle.noteRunningHere(folder, name);
