@@ -120,7 +120,8 @@ public final class Instance {
         long writes = store.writeCount();
         if (asked.isDone() && writes != writesWhenAsked) {
             writesWhenAsked = writes;
-            asked = driver.read(_ -> DiskState.versionOf(store), patienceMs > 0 ? 0 : VERSION_PATIENCE_MS).thenAccept(synced -> version = synced);
+            asked = driver.read(_ -> DiskState.versionOf(store), patienceMs > 0 ? 0 : VERSION_PATIENCE_MS)
+                    .thenAccept(synced -> version = synced);
         }
         asked.exceptionally(_ -> null)
                 .completeOnTimeout(null, patienceMs, MILLISECONDS)

@@ -1,11 +1,11 @@
 package org.crosswalk.host.rocks;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbered batches that RocksDB may not yet have flushed, in {@link Segment}s. A segment is named for its first
@@ -138,7 +139,8 @@ final class BatchLog implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (mark; var _ = hint) {
+        try (mark;
+                var _ = hint) {
             segment.close();
         }
     }

@@ -3,10 +3,10 @@ package org.crosswalk.host.rocks;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.nio.file.OpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /**
@@ -24,7 +24,9 @@ final class Blocks implements AutoCloseable {
         this.path = path;
         try {
             // The JDK exports the option, but javac warns of each mention, and that cannot be turned off.
-            Object direct = Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            Object direct = Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
             file = FileChannel.open(path, CREATE, WRITE, (OpenOption) direct);
         } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
             file = FileChannel.open(path, CREATE, WRITE);

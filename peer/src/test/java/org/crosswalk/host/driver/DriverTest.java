@@ -1,11 +1,9 @@
 package org.crosswalk.host.driver;
 
-import org.crosswalk.host.rocks.Syncs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +13,6 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.core.store.Store;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.Keyring;
@@ -24,6 +21,7 @@ import org.crosswalk.host.link.Sockets;
 import org.crosswalk.host.process.NativeLibraries;
 import org.crosswalk.host.process.TestNetwork;
 import org.crosswalk.host.rocks.RocksStore;
+import org.crosswalk.host.rocks.Syncs;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;

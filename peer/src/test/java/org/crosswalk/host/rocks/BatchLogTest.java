@@ -169,7 +169,9 @@ class BatchLogTest {
     @Test
     void relayedRecordsThatAreGoneWithTheirSpareAreRefused() throws IOException {
         int end = relay(3, 1_500);
-        Files.write(segments().getLast(), Arrays.copyOf(Files.readAllBytes(segments().getLast()), end - 100));
+        Files.write(
+                segments().getLast(),
+                Arrays.copyOf(Files.readAllBytes(segments().getLast()), end - 100));
         assertRefused();
     }
 

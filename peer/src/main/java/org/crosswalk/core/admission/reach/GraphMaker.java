@@ -126,9 +126,8 @@ final class GraphMaker {
             }
             for (Way way : reader.ways) {
                 Head head = way.head;
-                Keyed keyed = !way.keepsKey
-                        ? Keyed.ANY
-                        : isOfRival && node.keyed == Keyed.SAME ? Keyed.RIVAL : node.keyed;
+                Keyed keyed =
+                        !way.keepsKey ? Keyed.ANY : isOfRival && node.keyed == Keyed.SAME ? Keyed.RIVAL : node.keyed;
                 boolean keepsSubject = subjects.isSubject(Atoms.term(reader.atom, node.subjectColumn), head);
                 boolean isGuarded = keepsSubject
                         && head.guard != null
@@ -144,11 +143,13 @@ final class GraphMaker {
 
     /** The columns in which the atom asks for another constant. */
     private static List<Integer> contradicted(List<Term> constants, Atom atom) {
-        return constants.isEmpty() ? List.of() : constants.stream()
-                .filter(constant ->
-                        Atoms.term(atom, constant.column()) instanceof Literal other && !other.equals(constant.value()))
-                .map(Term::column)
-                .toList();
+        return constants.isEmpty()
+                ? List.of()
+                : constants.stream()
+                        .filter(constant -> Atoms.term(atom, constant.column()) instanceof Literal other
+                                && !other.equals(constant.value()))
+                        .map(Term::column)
+                        .toList();
     }
 
     private boolean keepsKey(int table, Atom atom, Head head) {
