@@ -60,11 +60,62 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a changed mapping gives its whole past again, since the target may hold a delete of it")
     void norWhenAFilterIsWidened() {
         Wiretap net = withAPast("north", LAW.replace("'Law'", "'Arts'"), LAW);
         net.define(LAW);
         assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @Test
+    void norOfTheTimeInWhichAMappingWasRemoved() {
+        Wiretap net = new Wiretap(LAW);
+        net.define("");
+        makeAPast("north", net);
+
+        net.define(LAW);
+
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @Test
+    void norWhenAFilterTakesThePlaceOfAJoin() {
+        Wiretap net = withAPast("north", VISITORS.replace("west", "south"), LAW);
+
+        net.define(LAW);
+
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @Test
+    void norFormerValuesOfAColumnThatComesWithANarrowerFilter() {
+        Wiretap net = withAPast("north", "mapping law: north.student(id: s) -> south.student(id: s).", LAW);
+
+        net.define(LAW);
+
+        assertThat(net.sentTo("south")).containsExactly("<<corrected>>", "<<deleted>>", "<<moved>>", "<<present>>");
+    }
+
+    @Test
+    @ExpectedToFail("one text cannot select just what several have selected, so it takes over their whole past")
+    void norWhenOneMappingTakesThePlaceOfTwo() {
+        Wiretap net = withAPast("north", LAW.replace("'Law'", "'Arts'") + VISITORS.replace("west", "south"), LAW);
+
+        net.define(LAW);
+
+        assertThat(net.sentTo("south")).containsExactly("<<present>>");
+    }
+
+    @Test
+    void editsOutlastAFilterThatIsChangedByMistake() {
+        Wiretap net = new Wiretap(LAW);
+        net.insert("north", "student", "ada", "first", "Law");
+        net.insert("north", "student", "bo", "hidden", "Law");
+        net.commit("south", net.update("south", "ada", NOTE, "corrected"), net.delete("south", "student", "bo"));
+
+        net.define(LAW.replace("'Law'", "'Arts'"));
+        net.define(LAW);
+
+        assertThat(notesAt("south", net)).containsExactly("corrected");
     }
 
     @Test
@@ -196,7 +247,10 @@ class UnselectedValuesTest {
     }
 
     private static Wiretap withAPast(String origin, String mappings, String later) {
-        Wiretap net = new Wiretap(mappings, later, 1);
+        return makeAPast(origin, new Wiretap(mappings, later, 1));
+    }
+
+    private static Wiretap makeAPast(String origin, Wiretap net) {
         net.insert(origin, "student", "<<deleted>>", "<<a>>", "Law");
         net.insert(origin, "student", "<<corrected>>", "<<b>>", "Law");
         net.insert(origin, "student", "<<moved>>", "<<c>>", "Law");

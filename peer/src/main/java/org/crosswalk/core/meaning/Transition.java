@@ -132,6 +132,10 @@ final class Transition {
     private void erase(boolean isOwn, Claim body) {
         int column = body.cells().length - 1;
         Life life = next.lifeOf(isOwn ? meant(body) : body.birth());
+        if (life == null && isOwn) {
+            // An edition has taken the row's past away, and another may bring the row back.
+            next.erasures = plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, true));
+        }
         if (life == null || (!isOwn && next.txn.origin() == rel.peer)) {
             return;
         }

@@ -1,5 +1,10 @@
 package org.crosswalk.core.program;
 
+import org.crosswalk.model.network.Overlap;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,7 +26,7 @@ import org.crosswalk.model.value.Tau;
  *
  * <p>A new mapping runs from its edition on, so it sends nothing that had ended before. A text that goes is replaced if the mappings that
  * stay give all that it gave. Otherwise it is kept or dropped, as the edition says. What comes in place of a dropped text takes over its
- * time, so the rows that are still selected keep their history.
+ * time as far as both select the same, so those rows keep their history and no other past is sent.
  */
 final class Versions {
     /** The two peers of a mapping, in its direction. */
@@ -42,6 +47,9 @@ final class Versions {
     private final Map<Ends, List<Version>> byEnds = new LinkedHashMap<>();
 
     private final Map<Name, Integer> numbers = new HashMap<>();
+    /** By number: the texts that had run when a mapping was dropped, until it is put back. */
+    private final ListMultimap<Integer, Version> lastDropped = ArrayListMultimap.create();
+
     private int count;
 
     /** Takes the next edition. Returns the peers whose mappings it changes. */
@@ -101,6 +109,7 @@ final class Versions {
             }
         }
         List<Version> dropped = drop(versions, written, stamp);
+        dropped.forEach(old -> lastDropped.put(old.number(), old));
         fresh.forEach((number, mapping) -> begin(versions, number, mapping, stamp, dropped));
         return isChanged || !fresh.isEmpty();
     }
@@ -122,25 +131,38 @@ final class Versions {
     }
 
     /** It takes over the time of the dropped texts that wrote one of its tables, and its own if it is put back. */
-    private static void begin(List<Version> versions, int number, Mapping mapping, Tau stamp, List<Version> dropped) {
-        List<Version> own =
-                versions.stream().filter(old -> old.number() == number).toList();
-        Tau from = dropped.stream()
-                .filter(old -> !Collections.disjoint(headTables(old.mapping()), headTables(mapping)))
-                .map(Version::from)
-                .reduce(
-                        !own.isEmpty() && own.getLast().fate() == Fate.DROPPED
-                                ? own.getLast().from()
-                                : stamp,
-                        Tau::min);
+    private void begin(List<Version> versions, int number, Mapping mapping, Tau stamp, List<Version> dropped) {
+        List<Version> former = Stream.concat(
+                        lastDropped.removeAll(number).stream(),
+                        dropped.stream().filter(old -> !Collections.disjoint(headTables(old.mapping()), headTables(mapping))))
+                .distinct()
+                .sorted(Comparator.comparing(Version::from))
+                .toList();
+        Tau from = former.isEmpty() ? stamp : former.getFirst().from();
         versions.replaceAll(
                 old -> old.number() == number && old.until().isAfter(from) ? old.ended(stamp, Fate.DROPPED) : old);
-        Tau added = versions.stream()
-                .filter(old -> old.number() == number && old.fate() == Fate.REPLACED)
-                .filter(old -> old.until().equals(from))
-                .map(Version::added)
-                .reduce(from, Tau::min);
-        versions.add(new Version(number, mapping, added, from, Tau.NEVER, Fate.IN_FORCE));
+        // One text cannot select just what several have selected at one time.
+        boolean isOneAtATime = IntStream.range(1, former.size())
+                .allMatch(i -> former.get(i - 1).until().isAtMost(former.get(i).from()));
+        for (Version old : isOneAtATime ? former : List.<Version>of()) {
+            append(versions, number, Overlap.of(mapping, old.mapping()), old.from(), old.until());
+        }
+        append(versions, number, mapping, isOneAtATime ? stamp : from, Tau.NEVER);
+    }
+
+    /** The same text without a break is one version. */
+    private static void append(List<Version> versions, int number, Mapping text, Tau from, Tau until) {
+        Fate fate = until.equals(Tau.NEVER) ? Fate.IN_FORCE : Fate.REPLACED;
+        Version before = versions.stream()
+                .filter(old -> old.number() == number && old.fate() == Fate.REPLACED && old.until().equals(from))
+                .findFirst()
+                .orElse(null);
+        if (before != null && hasSameText(before.mapping(), text)) {
+            versions.remove(before);
+            versions.add(new Version(number, text, before.added(), before.from(), until, fate));
+        } else {
+            versions.add(new Version(number, text, before != null ? before.added() : from, from, until, fate));
+        }
     }
 
     /** By number, and then oldest first. Each is laid on its tables as they last were. */

@@ -104,7 +104,7 @@ public final class Coverage {
         return new Head(atom.table().name(), terms);
     }
 
-    private static Expression translated(Expression expression, Map<Integer, Expression> meanings) {
+    static Expression translated(Expression expression, Map<Integer, Expression> meanings) {
         return Implication.replaceLeaves(
                 expression,
                 leaf -> leaf instanceof Expression.Variable(int slot)

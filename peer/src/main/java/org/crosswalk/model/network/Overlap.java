@@ -1,0 +1,115 @@
+package org.crosswalk.model.network;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.model.network.Mapping.Atom;
+import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Call;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Expression.Variable;
+import org.crosswalk.model.value.Operator;
+
+/** Narrows a mapping to the rows and columns that an earlier one has selected too, by giving it that one's body as well. */
+public final class Overlap {
+    private final Mapping mapping;
+    private final List<String> variables;
+    private final List<Atom> body;
+    private final List<Expression> conditions;
+    /** The atoms on which one of the earlier mapping's has been laid. */
+    private final Set<Integer> taken = new HashSet<>();
+    /** What the earlier mapping's variables stand for. */
+    private final Map<Integer, Expression> meanings = new HashMap<>();
+
+    private Overlap(Mapping mapping) {
+        this.mapping = mapping;
+        variables = new ArrayList<>(mapping.variables());
+        body = new ArrayList<>(mapping.body());
+        conditions = new ArrayList<>(mapping.conditions());
+    }
+
+    /** It is the mapping itself if that selects nothing more, or if it cannot be seen to give all that the overlap does. */
+    public static Mapping of(Mapping mapping, Mapping earlier) {
+        if (Coverage.isCovered(mapping, List.of(earlier))) {
+            return mapping;
+        }
+        Mapping both = new Overlap(mapping).with(earlier);
+        return Coverage.isCovered(both, List.of(mapping)) ? both : mapping;
+    }
+
+    private Mapping with(Mapping earlier) {
+        earlier.body().forEach(this::lay);
+        earlier.conditions().forEach(condition -> conditions.add(Coverage.translated(condition, meanings)));
+        Set<Integer> unsent = new HashSet<>();
+        body.forEach(atom -> unsent.addAll(slots(atom)));
+        for (Atom atom : earlier.head()) {
+            for (int slot : slots(atom)) {
+                if (meanings.get(slot) instanceof Expression sent) {
+                    sent.slots().forEach(unsent::remove);
+                }
+            }
+        }
+        return new Mapping(
+                mapping.name(),
+                mapping.source(),
+                mapping.target(),
+                variables,
+                body,
+                conditions.stream().distinct().toList(),
+                mapping.head().stream().map(atom -> without(atom, unsent)).toList());
+    }
+
+    /** On the first free atom of its table, or else beside the others. */
+    private void lay(Atom earlier) {
+        int place = 0;
+        while (place < body.size()
+                && (taken.contains(place) || !body.get(place).table().name().equals(earlier.table().name()))) {
+            place++;
+        }
+        if (place == body.size()) {
+            body.add(new Atom(earlier.table(), List.of()));
+        }
+        taken.add(place);
+        List<Term> terms = new ArrayList<>(body.get(place).terms());
+        earlier.terms().forEach(term -> lay(term, terms));
+        body.set(place, new Atom(body.get(place).table(), terms));
+    }
+
+    private void lay(Term earlier, List<Term> terms) {
+        Expression own = terms.stream()
+                .filter(term -> term.column() == earlier.column())
+                .map(Term::value)
+                .findFirst()
+                .orElse(null);
+        Expression wanted = earlier.value() instanceof Variable(int slot)
+                ? meanings.computeIfAbsent(slot, _ -> own != null ? own : newVariable())
+                : earlier.value();
+        if (own == null) {
+            terms.add(new Term(earlier.column(), wanted));
+        } else if (!own.equals(wanted)) {
+            conditions.add(new Call(Operator.EQUAL, own, wanted));
+        }
+    }
+
+    private Variable newVariable() {
+        variables.add("earlier_" + variables.size());
+        return new Variable(variables.size() - 1);
+    }
+
+    /** The columns that say which row it is must stay. */
+    private static Atom without(Atom head, Set<Integer> unsent) {
+        Table table = head.table();
+        return new Atom(table, head.terms().stream()
+                .filter(term -> term.value().slots().stream().noneMatch(unsent::contains)
+                        || table.key().contains(term.column())
+                        || table.uniques().stream().anyMatch(unique -> unique.contains(term.column())))
+                .toList());
+    }
+
+    private static List<Integer> slots(Atom atom) {
+        return atom.terms().stream().flatMap(term -> term.value().slots().stream()).toList();
+    }
+}
