@@ -81,7 +81,6 @@ class RelayedHalfTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("the ends of a fan-out leave slice by slice, and the rest of its transaction leaves with the first")
     void norVisitsThatEndInALaterSliceOfAFanOut() {
         Network joined = network(
                 "mapping b: office.visit(student: s, campus: c), office.campus(name: c) -> north.visit(student: s, campus: c).");

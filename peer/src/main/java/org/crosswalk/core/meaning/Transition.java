@@ -134,7 +134,8 @@ final class Transition {
         Life life = next.lifeOf(isOwn ? meant(body) : body.birth());
         if (life == null && isOwn) {
             // An edition has taken the row's past away, and another may bring the row back.
-            next.erasures = plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, true));
+            next.erasures =
+                    plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, true));
         }
         if (life == null || (!isOwn && next.txn.origin() == rel.peer)) {
             return;

@@ -1,8 +1,5 @@
 package org.crosswalk.core.program;
 
-import org.crosswalk.model.network.Overlap;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -15,9 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.network.Coverage;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Overlap;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 
@@ -134,7 +134,8 @@ final class Versions {
     private void begin(List<Version> versions, int number, Mapping mapping, Tau stamp, List<Version> dropped) {
         List<Version> former = Stream.concat(
                         lastDropped.removeAll(number).stream(),
-                        dropped.stream().filter(old -> !Collections.disjoint(headTables(old.mapping()), headTables(mapping))))
+                        dropped.stream()
+                                .filter(old -> !Collections.disjoint(headTables(old.mapping()), headTables(mapping))))
                 .distinct()
                 .sorted(Comparator.comparing(Version::from))
                 .toList();
@@ -154,7 +155,9 @@ final class Versions {
     private static void append(List<Version> versions, int number, Mapping text, Tau from, Tau until) {
         Fate fate = until.equals(Tau.NEVER) ? Fate.IN_FORCE : Fate.REPLACED;
         Version before = versions.stream()
-                .filter(old -> old.number() == number && old.fate() == Fate.REPLACED && old.until().equals(from))
+                .filter(old -> old.number() == number
+                        && old.fate() == Fate.REPLACED
+                        && old.until().equals(from))
                 .findFirst()
                 .orElse(null);
         if (before != null && hasSameText(before.mapping(), text)) {

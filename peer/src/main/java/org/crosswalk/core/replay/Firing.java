@@ -36,6 +36,8 @@ public final class Firing {
     private final boolean followsLull;
     private final LinkedHashMap<Key, Cause> speakers = new LinkedHashMap<>();
     private final LinkedHashMap<Long, Cause> slots = new LinkedHashMap<>();
+    /** So many of the first slots are of rows that have ended. They are run first, or a relay would join new rows with ones that are to go. */
+    private int ending;
     /** The last reader of the first slot that has been run. */
     private @Nullable Key lastDone;
 
@@ -55,6 +57,12 @@ public final class Firing {
 
     void wakeReaders(long slot, Tau from, int edit, long tables) {
         slots.merge(slot, new Cause(from, edit, tables), Cause::and);
+    }
+
+    /** Only before it has begun. These slots have been woken. */
+    void beginWith(Set<Long> ended) {
+        ended.forEach(slot -> slots.putFirst(slot, slots.get(slot)));
+        ending = ended.size();
     }
 
     /** Whether it is another's {@link Slice#afterLull}. */
@@ -83,6 +91,7 @@ public final class Firing {
 
     /** Takes on another's work. Its stored record is then out of date. */
     public void absorb(Firing other) {
+        ending = slots.isEmpty() ? other.ending : ending;
         if (!slots.isEmpty() && other.slots.containsKey(slots.firstEntry().getKey())) {
             lastDone = null;
         }
@@ -94,6 +103,9 @@ public final class Firing {
     public Slice run(int steps, Bounds bounds) {
         Run run = new Run(bounds);
         long until = replay.steps + steps;
+        while (replay.steps < until && ending > 0) {
+            runReaders(run, until);
+        }
         while (replay.steps < until && !speakers.isEmpty()) {
             Map.Entry<Key, Cause> next = speakers.pollFirstEntry();
             run.rerun(next.getKey(), next.getValue()).forEach(sibling -> run.rerun(sibling.id, next.getValue()));
@@ -119,6 +131,7 @@ public final class Firing {
         if (page.size() < limit) {
             lastDone = null;
             slots.pollFirstEntry();
+            ending = Math.max(0, ending - 1);
         }
     }
 
@@ -211,7 +224,8 @@ public final class Firing {
     }
 
     public Encoder writeCursor(Encoder out) {
-        return out.number(speakers.size()).number(slots.size()).bytes(Key.bytesOf(lastDone));
+        out.number(speakers.size()).number(slots.size()).bytes(Key.bytesOf(lastDone));
+        return ending == 0 ? out : out.number(ending);
     }
 
     /** It then wakes the readers of all tables, and no longer waits for a lull. Either only costs work. */
@@ -229,6 +243,7 @@ public final class Firing {
             }
         }
         firing.lastDone = Key.orNull(cursor.bytes());
+        firing.ending = cursor.hasMore() ? cursor.integer() : 0;
         return firing;
     }
 }

@@ -66,7 +66,11 @@ public final class Overlap {
     private void lay(Atom earlier) {
         int place = 0;
         while (place < body.size()
-                && (taken.contains(place) || !body.get(place).table().name().equals(earlier.table().name()))) {
+                && (taken.contains(place)
+                        || !body.get(place)
+                                .table()
+                                .name()
+                                .equals(earlier.table().name()))) {
             place++;
         }
         if (place == body.size()) {
@@ -102,14 +106,18 @@ public final class Overlap {
     /** The columns that say which row it is must stay. */
     private static Atom without(Atom head, Set<Integer> unsent) {
         Table table = head.table();
-        return new Atom(table, head.terms().stream()
-                .filter(term -> term.value().slots().stream().noneMatch(unsent::contains)
-                        || table.key().contains(term.column())
-                        || table.uniques().stream().anyMatch(unique -> unique.contains(term.column())))
-                .toList());
+        return new Atom(
+                table,
+                head.terms().stream()
+                        .filter(term -> term.value().slots().stream().noneMatch(unsent::contains)
+                                || table.key().contains(term.column())
+                                || table.uniques().stream().anyMatch(unique -> unique.contains(term.column())))
+                        .toList());
     }
 
     private static List<Integer> slots(Atom atom) {
-        return atom.terms().stream().flatMap(term -> term.value().slots().stream()).toList();
+        return atom.terms().stream()
+                .flatMap(term -> term.value().slots().stream())
+                .toList();
     }
 }
