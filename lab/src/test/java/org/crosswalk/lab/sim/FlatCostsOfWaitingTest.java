@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.table;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.crosswalk.core.admission.SpillMap;
 import org.crosswalk.lab.simulation.LimitedWork;
 import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,21 @@ class FlatCostsOfWaitingTest {
         assertThat(costOfOthersBeside(4 * FEW)).isLessThan(3 * costOfOthersBeside(FEW / 2));
     }
 
+    @Test
+    void whatWaitsTakesBoundedMemory() {
+        int full = SpillMap.USUAL_SIZE + FEW;
+        Cluster cluster = leaveWaiting(full);
+        List<Host> hosts = List.of(cluster.host("home"), cluster.host("registry"), cluster.host("other"));
+        Map<Host, Integer> few = Maps.toMap(hosts, host -> Footprint.of(host.engine()));
+
+        addWaiting(cluster, full, full + 2 * FEW);
+
+        few.forEach((host, objects) -> assertThat(Footprint.of(host.engine()) - objects)
+                .as("objects at %s for %d more", host.name(), 2 * FEW)
+                .isLessThan(FEW));
+        assertThat(few.get(cluster.host("registry"))).isGreaterThan(SpillMap.USUAL_SIZE);
+    }
+
     private void enterExams(int count) {
         release(leaveWaiting(count), count);
     }
@@ -63,7 +81,12 @@ class FlatCostsOfWaitingTest {
         cluster.startAll();
         cluster.runUntilQuiet();
         cluster.host("relay").setOffline(true);
-        for (int id = 0; id < count; id++) {
+        addWaiting(cluster, 0, count);
+        return cluster;
+    }
+
+    private void addWaiting(Cluster cluster, int first, int count) {
+        for (int id = first; id < count; id++) {
             cluster.submit(
                     "home",
                     null,
@@ -75,7 +98,6 @@ class FlatCostsOfWaitingTest {
         }
         cluster.runFor(10_000);
         assertThat(cluster.host("registry").engine().status().held()).isEqualTo(count);
-        return cluster;
     }
 
     private static void release(Cluster cluster, int count) {
