@@ -266,9 +266,14 @@ public final class HiddenMatches {
         if (!visibility.hasHolds() || batch.get(endedKey(hidden.tally)) == null) {
             return false;
         }
+        List<Tally.Entry> entries = new Tally(batch, hidden.tally).ever().toList();
+        if (entries.stream()
+                .noneMatch(entry -> visibility.isHeld(visibility.writer(heldWith(row, hidden, entry), hidden.feed)))) {
+            return false;
+        }
         Map<Tau, Long> shown = new HashMap<>();
         boolean hasHeld = false;
-        for (Tally.Entry entry : new Tally(batch, hidden.tally).ever().toList()) {
+        for (Tally.Entry entry : entries) {
             Tau txn = heldWith(row, hidden, entry);
             long arrived = entry.sum() - pendingMatches(txn, entry, hidden.tally);
             if (visibility.isHeld(visibility.writer(txn, hidden.feed))) {
