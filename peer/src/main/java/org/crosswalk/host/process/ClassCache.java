@@ -21,6 +21,8 @@ import org.crosswalk.host.credentials.PrivateFiles;
  * classes in memory. It fits one set of jars and options, and is made again when they change.
  */
 final class ClassCache {
+    static final String OPTION = "-XX:AOTCache=";
+
     /** Making the cache takes some seconds, which fewer peers would not win back. */
     private static final int WORTH_MAKING_FOR_PEERS = 16;
 
@@ -46,7 +48,7 @@ final class ClassCache {
         }
         // At its own address the cache needs no patching, which would make each process a private copy.
         List<String> all = new ArrayList<>(
-                List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+                List.of(OPTION + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         all.addAll(options);
         return all;
     }
@@ -62,7 +64,9 @@ final class ClassCache {
             PrivateFiles.deleteAll(folder);
             Path scratch = PrivateFiles.createFolder(folder.resolve("rehearsal"));
             try {
-                Files.move(Rehearsal.record(scratch, options), cache, ATOMIC_MOVE);
+                Path made = Rehearsal.record(scratch, options);
+                Files.move(WarmUp.listOf(made.toString()), WarmUp.listOf(cache.toString()), ATOMIC_MOVE);
+                Files.move(made, cache, ATOMIC_MOVE);
                 PrivateFiles.deleteAll(scratch);
             } catch (IOException _) {
                 // Peers run as well without the cache. The logs that say what went wrong stay in the folder.

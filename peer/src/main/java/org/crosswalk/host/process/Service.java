@@ -49,6 +49,7 @@ public final class Service implements AutoCloseable {
         Editions editions = inForce.editions();
         network = editions.last().equals(launch.sources()) ? editions.network(launch.network()) : editions.network();
         seen = inForce.version();
+        WarmUp.run();
         peer = RunningPeer.start(folder, network, name, data);
         Bundle.noteRunningHere(folder, name);
         applied.report(name, seen, "");

@@ -1,5 +1,8 @@
 package org.crosswalk.host.process;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -32,23 +35,6 @@ public final class Starter {
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
-
-    /** Each of many peers sees little work, and at the usual thresholds would interpret much of it for minutes. */
-    private static final List<String> FIRST_COMPILER_EARLY = List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:Tier0InvokeNotifyFreqLog=4",
-            "-XX:Tier3InvocationThreshold=30",
-            "-XX:Tier3MinInvocationThreshold=15",
-            "-XX:Tier3CompileThreshold=400");
-
-    /** With more, the optimising compiler takes cores that the other peers need, for longer than a peak lasts. */
-    private static final int MOST_PEERS_A_CORE_TO_OPTIMISE = 4;
-
-    /** One peer in so many counts as a hub. The optimising compiler pays there even on a crowded machine. */
-    private static final int PEERS_FOR_A_HUB = 50;
-
-    /** With the usual small heap a hub spends a fifth of its time on collecting. A size that the user gives wins. */
-    private static final List<String> HEAP_OF_A_HUB = List.of("-Xms512m", "-Xmn256m");
 
     /** How it went for one peer. */
     public sealed interface Result {
@@ -101,14 +87,16 @@ public final class Starter {
         requireCredentials(networkFolder, network, folder, peers);
         new Issuer(networkFolder, network).ensure(peers);
         List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
-        List<String> busiestFirst = busiestFirst(peers);
+        Set<String> together = new TreeSet<>(peers);
+        Background.in(folder).forEach(other -> together.add(other.name()));
+        Shares shares = new Shares(network, together, CORES);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
             return StatusSurvey.each(peers, name -> {
                 slots.acquire();
                 try {
                     return start(
-                            new Background(folder, name), options(shared, busiestFirst.indexOf(name), peers.size()));
+                            new Background(folder, name), shares.options(name, shared), shares.niceness(name));
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 } finally {
@@ -118,27 +106,7 @@ public final class Starter {
         }
     }
 
-    private List<String> busiestFirst(Collection<String> peers) {
-        Map<String, Integer> neighbours = new HashMap<>();
-        peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
-        return peers.stream()
-                .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
-                .toList();
-    }
-
-    /** Each peer would optimise the same code for itself, which on a crowded machine pays only for the busiest. */
-    private static List<String> options(List<String> shared, int rank, int peers) {
-        boolean isHub = rank < peers / PEERS_FOR_A_HUB;
-        boolean optimises = isHub || (rank < CORES && peers <= MOST_PEERS_A_CORE_TO_OPTIMISE * CORES);
-        List<String> options = new ArrayList<>(optimises ? List.of() : FIRST_COMPILER_EARLY);
-        options.addAll(shared);
-        if (isHub && shared.stream().noneMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|RAM).*"))) {
-            options.addAll(HEAP_OF_A_HUB);
-        }
-        return options;
-    }
-
-    private Result start(Background peer, List<String> jvmOptions) throws IOException, InterruptedException {
+    private Result start(Background peer, List<String> jvmOptions, int niceness) throws IOException, InterruptedException {
         PeerClient client =
                 PeerClient.of(networkFolder, network.peer(peer.name())).withTimeout(CALL_LIMIT);
         ProcessHandle running = peer.process().orElse(null);
@@ -149,8 +117,9 @@ public final class Starter {
             return new Result.AlreadyRunning(true);
         }
         long logged = peer.logSize();
-        Process process = peer.start(networkFolder, jvmOptions);
+        Process process = peer.start(networkFolder, jvmOptions, niceness);
         if (awaitAnswer(peer, client, process::isAlive)) {
+            Background.lowerSession(process, niceness);
             return new Result.Started();
         }
         Files.deleteIfExists(peer.pidFile());

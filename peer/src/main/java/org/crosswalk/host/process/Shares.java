@@ -1,0 +1,81 @@
+package org.crosswalk.host.process;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.model.network.Network;
+
+/** How the peers of one machine share it: which compilers and how much heap each gets, and who goes first when cores are scarce. */
+final class Shares {
+    /** Each of many peers sees little work, and at the usual thresholds would interpret much of it for minutes. */
+    static final List<String> COMPILE_EARLY = List.of(
+            "-XX:Tier0InvokeNotifyFreqLog=4",
+            "-XX:Tier3InvocationThreshold=30",
+            "-XX:Tier3MinInvocationThreshold=15",
+            "-XX:Tier3CompileThreshold=400");
+
+    private static final List<String> FIRST_COMPILER_ALONE = List.of("-XX:TieredStopAtLevel=1");
+
+    /** Only Linux has them. They spare a crowd about a twentieth of its time. */
+    private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
+
+    /** Rows leave the engine's cache before a young heap of this size is full, and so are never copied. */
+    private static final List<String> HEAP_IN_A_CROWD = List.of("-Xms64m", "-Xmn24m");
+
+    private static final List<String> HEAP_OF_A_HUB = List.of("-Xms256m", "-Xmn128m");
+
+    /** With more, the optimising compiler takes cores that the other peers need, for longer than a peak lasts. */
+    private static final int MOST_PEERS_A_CORE_TO_OPTIMISE = 4;
+
+    /** So many peers are a crowd, and have one hub. The optimising compiler pays there even on a crowded machine. */
+    private static final int PEERS_FOR_A_HUB = 50;
+
+    /** It gives a hub, and a client on the same machine, three times the share of another peer. */
+    private static final int NICENESS_IN_A_CROWD = 5;
+
+    private final List<String> busiestFirst;
+    private final int cores;
+
+    Shares(Network network, Collection<String> peers, int cores) {
+        this.cores = cores;
+        Map<String, Integer> neighbours = new HashMap<>();
+        peers.forEach(peer -> neighbours.put(peer, network.neighbours(peer).size()));
+        busiestFirst = peers.stream()
+                .sorted(Comparator.comparingInt(peer -> -neighbours.getOrDefault(peer, 0)))
+                .toList();
+    }
+
+    private boolean isCrowd() {
+        return busiestFirst.size() >= PEERS_FOR_A_HUB;
+    }
+
+    private boolean isHub(String peer) {
+        return busiestFirst.indexOf(peer) < busiestFirst.size() / PEERS_FOR_A_HUB;
+    }
+
+    /** Most transactions pass a hub, and it has only one thread for them. */
+    int niceness(String peer) {
+        return isCrowd() && !isHub(peer) ? NICENESS_IN_A_CROWD : 0;
+    }
+
+    /** Adds to the options that all have, among which are the user's. Those win. */
+    List<String> options(String peer, List<String> shared) {
+        boolean optimises = isHub(peer)
+                || (busiestFirst.indexOf(peer) < cores && busiestFirst.size() <= MOST_PEERS_A_CORE_TO_OPTIMISE * cores);
+        List<String> options = new ArrayList<>(optimises ? List.of() : FIRST_COMPILER_ALONE);
+        options.addAll(isCrowd() ? WarmUp.OPTIONS : optimises ? List.of() : COMPILE_EARLY);
+        if (isCrowd() && Files.exists(HUGE_PAGES)) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        options.addAll(shared);
+        if (isCrowd() && shared.stream().noneMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|RAM).*"))) {
+            options.addAll(isHub(peer) ? HEAP_OF_A_HUB : HEAP_IN_A_CROWD);
+        }
+        return options;
+    }
+}
