@@ -82,12 +82,7 @@ final class Commits {
         core.gate.file(done.arrival(), false);
         show.accept(done.arrival().main());
         log(stamp, done.changes(), done.request().memo(), done.request().signature());
-        core.jobs.fire(
-                firing,
-                core.delivery.outboxes.newRoot(stamp),
-                0,
-                stamp,
-                done.changes().size());
+        core.jobs.fireOwn(firing, stamp, done.changes().size());
         return new Outcome.Committed(
                 core.plan.name(stamp), stamp.sortable(), done.request().generated());
     }

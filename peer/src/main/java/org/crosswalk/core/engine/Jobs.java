@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import java.util.LinkedHashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.LinkedHashSet;
@@ -30,12 +31,18 @@ final class Jobs {
     /** Enough for the speakers of the changed rows themselves. */
     private static final int STEPS_FOR_A_CHANGE = 6;
 
+    /** An own transaction with so many changes is answered before its speakers run, which take twice as long as the rest of it. */
+    private static final int CHANGES_TO_ANSWER_FIRST = 16;
+
     private final Core core;
     private final Outboxes outboxes;
     private final Pacing pacing = new Pacing();
     private final Lulls lulls = new Lulls();
     private final SequencedSet<Job> jobs = new LinkedHashSet<>();
     private final ListMultimap<Tau, Job.Rerunning> byWave = ArrayListMultimap.create();
+
+    /** The own transactions whose first slice is still to come, with its steps. */
+    private final Map<Job, Integer> answered = new LinkedHashMap<>();
 
     Jobs(Core core) {
         this.core = core;
@@ -57,15 +64,31 @@ final class Jobs {
             return;
         }
         outboxes.begin(debt);
-        int steps = Math.max(
-                core.budget.isSpent() ? 1 : stepsOfASlice(),
-                STEPS_FOR_A_CHANGE * Math.min(changes, core.limits.rowsPerSlice()));
-        if (runSlice(firing, cause, steps).deepestRewrite() > 0) {
+        if (runSlice(firing, cause, stepsAtFirst(changes)).deepestRewrite() > 0) {
             pacing.noteRewrite(cause);
         }
         if (!firing.isDone()) {
             add(new Job.Rerunning(core.replay.nextSerial(), cause, firing));
         }
+    }
+
+    /** As {@link #fire}, for a transaction whose client waits. The first slice of a sheet is left to the next turn. */
+    void fireOwn(Firing firing, Tau stamp, int changes) {
+        Debt root = outboxes.newRoot(stamp);
+        if (changes < CHANGES_TO_ANSWER_FIRST || firing.isDone() || core.recovery.isSilent()) {
+            fire(firing, root, 0, stamp, changes);
+            return;
+        }
+        outboxes.begin(root);
+        Job job = new Job.Rerunning(core.replay.nextSerial(), new Cause(root, 0, stamp), firing);
+        answered.put(job, stepsAtFirst(changes));
+        add(job);
+    }
+
+    private int stepsAtFirst(int changes) {
+        return Math.max(
+                core.budget.isSpent() ? 1 : stepsOfASlice(),
+                STEPS_FOR_A_CHANGE * Math.min(changes, core.limits.rowsPerSlice()));
     }
 
     /** A recovery has one job, so that each speaker says its timeline once and in order. It does not outlast a restart. */
@@ -109,30 +132,39 @@ final class Jobs {
 
     /** Gives the jobs that are due a slice in turn, until they have taken the steps of one. Returns whether any was. */
     boolean work() {
+        boolean hasWorked = !answered.isEmpty();
+        answered.forEach(this::giveSlice);
+        answered.clear();
         long until = core.replay.steps() + stepsOfASlice();
-        boolean hasWorked = false;
         while (core.replay.steps() < until && due() instanceof Job job) {
             hasWorked = true;
-            jobs.remove(job);
-            byWave.remove(job.cause.wave(), job);
-            if (advance(job)) {
-                outboxes.announce(job.cause.debt());
-                job.delete(core.batch);
-            } else {
-                job.saveCursor(core.batch);
-                enqueue(job);
+            if (!giveSlice(job, stepsOfASlice())) {
                 break;
             }
         }
         return hasWorked;
     }
 
-    /** Returns whether that was its last slice. */
-    private boolean advance(Job job) {
+    /** Returns whether that was its last. */
+    private boolean giveSlice(Job job, int steps) {
+        jobs.remove(job);
+        byWave.remove(job.cause.wave(), job);
+        boolean isDone = advance(job, steps);
+        if (isDone) {
+            outboxes.announce(job.cause.debt());
+            job.delete(core.batch);
+        } else {
+            job.saveCursor(core.batch);
+            enqueue(job);
+        }
+        return isDone;
+    }
+
+    private boolean advance(Job job, int steps) {
         return switch (job) {
             case Job.Rerunning rerunning -> {
                 job.cause = pace(job.cause);
-                runSlice(rerunning.firing, job.cause, stepsOfASlice());
+                runSlice(rerunning.firing, job.cause, steps);
                 rerunning.notePace();
                 yield rerunning.firing.isDone();
             }

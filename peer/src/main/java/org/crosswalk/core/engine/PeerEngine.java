@@ -67,6 +67,7 @@ public final class PeerEngine implements Engine {
     private final Submissions submissions;
     private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final Map<String, Long> connections = new TreeMap<>();
+    private final Precedence precedence = new Precedence();
     private Core core;
     private boolean needsLife;
     private boolean isOffline;
@@ -155,6 +156,7 @@ public final class PeerEngine implements Engine {
             return false;
         }
         inputs.add(input);
+        precedence.received(frame.length);
         return true;
     }
 
@@ -179,21 +181,22 @@ public final class PeerEngine implements Engine {
         startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
-        mustSync |= readInputs(timeMs, wallMs);
+        boolean isForClients = precedence.isForClients(timeMs, submissions.hasSmallDue(core), isBusy);
+        mustSync |= !isForClients && readInputs(timeMs, wallMs);
 
         List<Ready.Answer> answers = new ArrayList<>();
-        if (!hasEntered) {
+        if (!hasEntered && !isForClients) {
             submissions.advanceLarge(core, answers);
         }
         hasEntered = false;
         // The last turn of a large commit is long enough.
-        isBusy = !answers.isEmpty() || core.inbound.work();
+        isBusy = isForClients || !answers.isEmpty() || core.inbound.work();
         if (answers.isEmpty() && core.recovery.mustStartOver()) {
             mustSync = true;
             startOver(timeMs, wallMs);
         }
         core.meta.isOffline = isOffline;
-        boolean hasWorked = core.jobs.work();
+        boolean hasWorked = !isForClients && core.jobs.work();
         hasWorked |= core.recovery.work();
         core.show();
         if (!core.recovery.firstRead().servesClients()) {

@@ -49,6 +49,10 @@ final class Submissions {
         return small.isEmpty() && large.isEmpty();
     }
 
+    boolean hasSmallDue(Core core) {
+        return !small.isEmpty() && hasRoom(core);
+    }
+
     boolean isDue(Core core) {
         return running != null || (!isEmpty() && hasRoom(core));
     }
