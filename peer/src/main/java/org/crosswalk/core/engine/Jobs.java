@@ -1,8 +1,8 @@
 package org.crosswalk.core.engine;
 
-import java.util.LinkedHashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

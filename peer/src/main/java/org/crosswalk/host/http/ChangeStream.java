@@ -11,6 +11,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     private static final byte[] DATA = "\ndata: ".getBytes(US_ASCII);
     private static final byte[] EMPTY_EVENT = "\nevent: place\ndata".getBytes(US_ASCII);
     private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
+    private static final int GATHERED_BYTES = 32 << 10;
     private static final int CHANGES_A_FETCH = 5000;
     private static final int MAX_STEPS_A_FETCH = 256;
 
@@ -43,6 +45,10 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     private final ChangeFilter filter;
     private final Channel channel;
     private final boolean isEventSource;
+
+    /** Small events, which go to the channel as one piece. */
+    private ByteArrayOutputStream gathered = new ByteArrayOutputStream();
+
     private long lastSent;
     private long lastNamed = -1;
     private boolean fetching;
@@ -123,31 +129,41 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
                 step.changes().stream().filter(filter::wants).map(filter::send).toList();
         if (!changes.isEmpty()) {
             byte[] data = Json.bytes(out -> ReportsInJson.event(out, step.transactions(), changes));
-            write(step.number(), Unpooled.wrappedBuffer(DATA, data));
+            write(name(step.number()), DATA, data, END_OF_EVENT);
         }
     }
 
     private void flush() {
         if (lastNamed < lastSent) {
-            write(lastSent, isEventSource ? Unpooled.wrappedBuffer(EMPTY_EVENT) : Unpooled.EMPTY_BUFFER);
+            write(name(lastSent), isEventSource ? EMPTY_EVENT : new byte[0], END_OF_EVENT);
         }
+        writeGathered();
         channel.flush();
         if (filter.isOverfull()) {
             var _ = channel.close();
         }
     }
 
-    private void write(long step, ByteBuf fields) {
-        write(name(step), fields, Unpooled.wrappedBuffer(END_OF_EVENT));
-    }
-
-    private ByteBuf name(long step) {
+    private byte[] name(long step) {
         lastNamed = step;
-        return Unpooled.copiedBuffer("id: " + eventId(instance, step), US_ASCII);
+        return ("id: " + eventId(instance, step)).getBytes(US_ASCII);
     }
 
-    private void write(ByteBuf... content) {
-        var _ = channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(content)), channel.voidPromise());
+    private void write(byte[]... content) {
+        for (byte[] part : content) {
+            gathered.writeBytes(part);
+        }
+        if (gathered.size() >= GATHERED_BYTES) {
+            writeGathered();
+        }
+    }
+
+    private void writeGathered() {
+        if (gathered.size() > 0) {
+            ByteBuf content = Unpooled.wrappedBuffer(gathered.toByteArray());
+            gathered = new ByteArrayOutputStream();
+            var _ = channel.write(new DefaultHttpContent(content), channel.voidPromise());
+        }
     }
 
     private void catchUp() {
@@ -175,13 +191,13 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     private void fetched(EventInParts event, Step.Part part) {
         byte[] data = event.take(part);
         if (data.length > 0 && lastNamed == lastSent) {
-            write(name(lastSent + 1), Unpooled.wrappedBuffer(DATA, data));
+            write(name(lastSent + 1), DATA, data);
         } else if (data.length > 0) {
-            write(Unpooled.wrappedBuffer(data));
+            write(data);
         }
         if (event.isDone()) {
             if (lastNamed > lastSent) {
-                write(Unpooled.wrappedBuffer(END_OF_EVENT));
+                write(END_OF_EVENT);
             }
             unfinished = null;
             lastSent++;

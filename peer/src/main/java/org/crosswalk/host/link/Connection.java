@@ -34,6 +34,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
+    /** TLS would copy a header and so short a body together anyway, and at more cost. */
+    private static final int MOST_BYTES_COPIED = 16 << 10;
+
     private static final int PING_AFTER_TICKS = 2;
     private static final int SILENT_AFTER_TICKS = 10;
 
@@ -259,12 +262,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void write(byte kind, ByteBuf body) {
         ticksSinceWrite = 0;
-        ByteBuf header = channel.alloc()
-                .buffer(HEADER_BYTES)
-                .writeInt(1 + body.readableBytes())
+        int bytes = body.readableBytes();
+        boolean isCopied = bytes <= MOST_BYTES_COPIED;
+        ByteBuf start = channel.alloc()
+                .buffer(HEADER_BYTES + (isCopied ? bytes : 0))
+                .writeInt(1 + bytes)
                 .writeByte(kind);
-        var _ = channel.write(header, channel.voidPromise());
-        var _ = channel.write(body, channel.voidPromise());
+        if (isCopied) {
+            var _ = channel.write(start.writeBytes(body), channel.voidPromise());
+            body.release();
+        } else {
+            var _ = channel.write(start, channel.voidPromise());
+            var _ = channel.write(body, channel.voidPromise());
+        }
     }
 
     @Override

@@ -1,22 +1,20 @@
 package org.crosswalk.host.process;
 
-import org.crosswalk.host.client.ApiException;
-import static org.crosswalk.host.process.RehearsedNetwork.PEERS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.crosswalk.host.process.RehearsedNetwork.PEERS;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Issuer;
-import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 

@@ -49,7 +49,9 @@ final class RehearsedNetwork {
             Files.writeString(
                     peer.resolve("peer.toml"),
                     "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n"
-                            .formatted(Rehearsal.freeAddress().port(), Rehearsal.freeAddress().port()));
+                            .formatted(
+                                    Rehearsal.freeAddress().port(),
+                                    Rehearsal.freeAddress().port()));
             mappings.append(MAPPINGS.formatted(PEERS.get(i), PEERS.get(origin(i + 1))));
         }
         Files.writeString(Files.createDirectories(folder.resolve("mappings")).resolve("ring.map"), mappings);
@@ -82,10 +84,17 @@ final class RehearsedNetwork {
     private static List<String> registration(int student) {
         List<String> edits = new ArrayList<>();
         for (int i = 0; student < PEERS.size() && i < COURSES; i++) {
-            edits.add(edit("upsert", "course", "row", "'id': %1$d, 'code': 'c%1$d', 'credits': 5".formatted(course(student, i))));
+            edits.add(edit(
+                    "upsert",
+                    "course",
+                    "row",
+                    "'id': %1$d, 'code': 'c%1$d', 'credits': 5".formatted(course(student, i))));
         }
-        edits.add(insert("student", "'number': 's%1$d', 'name': 'Ada', 'email': '%1$d@example.org', 'faculty': 'Arts'".formatted(student)));
-        PEERS.forEach(campus -> edits.add(insert("enrolment", "'student': 's%d', 'campus': '%s'".formatted(student, campus))));
+        edits.add(insert(
+                "student",
+                "'number': 's%1$d', 'name': 'Ada', 'email': '%1$d@example.org', 'faculty': 'Arts'".formatted(student)));
+        PEERS.forEach(campus ->
+                edits.add(insert("enrolment", "'student': 's%d', 'campus': '%s'".formatted(student, campus))));
         return edits;
     }
 

@@ -1,8 +1,5 @@
 package org.crosswalk.host.process;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,13 +8,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.host.client.PeerClient;
@@ -95,8 +90,7 @@ public final class Starter {
             return StatusSurvey.each(peers, name -> {
                 slots.acquire();
                 try {
-                    return start(
-                            new Background(folder, name), shares.options(name, shared), shares.niceness(name));
+                    return start(new Background(folder, name), shares.options(name, shared), shares.niceness(name));
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 } finally {
@@ -106,7 +100,8 @@ public final class Starter {
         }
     }
 
-    private Result start(Background peer, List<String> jvmOptions, int niceness) throws IOException, InterruptedException {
+    private Result start(Background peer, List<String> jvmOptions, int niceness)
+            throws IOException, InterruptedException {
         PeerClient client =
                 PeerClient.of(networkFolder, network.peer(peer.name())).withTimeout(CALL_LIMIT);
         ProcessHandle running = peer.process().orElse(null);

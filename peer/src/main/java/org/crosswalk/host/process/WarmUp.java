@@ -1,7 +1,6 @@
 package org.crosswalk.host.process;
 
 import com.google.common.collect.Lists;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -75,7 +74,9 @@ final class WarmUp {
     private static void awaitCompiler() throws InterruptedException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         long spentMs = -1;
-        for (int look = 0; compiler != null && look < MOST_LOOKS && compiler.getTotalCompilationTime() > spentMs; look++) {
+        for (int look = 0;
+                compiler != null && look < MOST_LOOKS && compiler.getTotalCompilationTime() > spentMs;
+                look++) {
             spentMs = compiler.getTotalCompilationTime();
             Thread.sleep(LOOK_EVERY);
         }
