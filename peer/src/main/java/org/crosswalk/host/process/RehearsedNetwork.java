@@ -9,6 +9,7 @@ import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.network.Network;
 
 /** What a {@link Rehearsal} plays: three registries in a ring, and the everyday edits and queries of each. */
+@SuppressWarnings("InlineFormatString")
 final class RehearsedNetwork {
     static final List<String> PEERS = List.of("a", "b", "c");
 
