@@ -66,7 +66,8 @@ final class Shares {
     /** Adds to the options that all have, among which are the user's. Those win. */
     List<String> options(String peer, List<String> shared) {
         int mostToOptimise = isCrowd() ? cores : MOST_PEERS_A_CORE_TO_OPTIMISE * cores;
-        boolean optimises = isHub(peer) || (busiestFirst.indexOf(peer) < cores && busiestFirst.size() <= mostToOptimise);
+        boolean optimises =
+                isHub(peer) || (busiestFirst.indexOf(peer) < cores && busiestFirst.size() <= mostToOptimise);
         List<String> options = new ArrayList<>(optimises ? List.of() : FIRST_COMPILER_ALONE);
         options.addAll(isCrowd() ? WarmUp.OPTIONS : optimises ? List.of() : COMPILE_EARLY);
         if (isCrowd() && Files.exists(HUGE_PAGES)) {
