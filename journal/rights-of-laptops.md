@@ -39,4 +39,7 @@ That refused the exam, the student left, the answer was taken back, and the exam
 
 Seeds 0 to 299 of both random tests in `LimitedLaptopTest` then passed: the same tables and refusals after each disk is lost, and for an honest laptop the same tables as without limits.
 
+With renumbered students among the random edits, 12 of 400 seeds refused an honest laptop. A renumbering inserts a row with the old one's `UNIQUE` card, and that rival was judged only by its last version.
+The index also found a stranger who had since got the card's former key. Seeds 32 and 66 are still refused, and rightly: a student of another faculty has that card at the campus.
+
 A transaction of many messages may be passed on in part before its forbidden row arrives. It is taken back within its wave, so it never shows.

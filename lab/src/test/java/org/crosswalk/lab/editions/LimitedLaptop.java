@@ -130,10 +130,23 @@ final class LimitedLaptop implements Observer {
 
     void allowAlso(String right) {
         files.put(PADS_FILE, files.get(PADS_FILE).replace("may = [", "may = [\"" + right + "\","));
-        network = NetworkReader.read(files)
-                .after(network, Edition.stampAfter(Tau.clockAt(Editions.EPOCH_MS + cluster.nowMs())), false);
-        cluster.host("north").redefine(network);
-        cluster.host("north").start();
+        redefine(false, "north");
+    }
+
+    void retire(boolean keepsRows) {
+        cluster.host("pad").kill();
+        files.keySet().removeIf(file -> file.contains("/pad"));
+        files.replaceAll((_, text) -> text.replace("accept_deletes = [\"pad\"]", ""));
+        redefine(keepsRows, "north", "south");
+    }
+
+    private void redefine(boolean keepsRows, String... peers) {
+        Tau stamp = Edition.stampAfter(Tau.clockAt(Editions.EPOCH_MS + cluster.nowMs()));
+        network = NetworkReader.read(files).after(network, stamp, keepsRows);
+        for (String peer : peers) {
+            cluster.host(peer).redefine(network);
+            cluster.host(peer).start();
+        }
         cluster.runUntilQuiet();
     }
 

@@ -146,6 +146,41 @@ class LimitedLaptopTest {
         assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 A, 2 cy A1 C, 3 ada L1 A");
     }
 
+    @Test
+    void aRowThatItKnowsToBeOutsideItsRightsIsNoLongerItsToChange() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW, GRADES);
+        net.edit("north", "set exam 1 course A1");
+        assertThat(net.rows("pad", "exam")).isEqualTo("1 ada A1 B");
+        assertThat(net.submit("pad", "set exam 1 grade A")).isInstanceOf(Outcome.Refused.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retiringItLetsNothingInThatWasRefused(boolean keepsRows) {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), GRADES);
+        net.edit("pad", "set exam 1 grade A");
+        net.edit("pad", "set exam 1 grade FORGED", "put exam 3 ada L1 FORGED");
+        net.retire(keepsRows);
+        assertThat(net.held("north")).isEmpty();
+        List<String> left = net.all("north");
+        assertThat(left.get(1)).isEqualTo("1 ada L1 " + (keepsRows ? "A" : "B") + ", 2 cy A1 C");
+        net.loseDisk("north");
+        assertThat(net.all("north")).isEqualTo(left);
+    }
+
+    @Test
+    void aRenumberedStudentKeepsHerCardAlthoughSheHasLeftOrAnotherHasHerOldNumber() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("north", "set student ada id bo");
+        net.edit("north", "put student ada Art Other");
+        net.cluster.host("pad").setOffline(true);
+        net.edit("north", "set student bo faculty Art");
+        net.edit("pad", "set student bo id dee");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+        assertThat(net.refused()).isEmpty();
+    }
+
     static IntStream seeds() {
         return IntStream.range(0, 16);
     }
@@ -161,9 +196,15 @@ class LimitedLaptopTest {
         for (int i = 100; i < 160; i++) {
             String peer = peers.get(random.nextInt(peers.size()));
             net.cluster.host(peer).setOffline(random.nextInt(3) == 0);
+            if (i % 7 == 0) {
+                net.cluster.host(peer).cutPower();
+                net.cluster.host(peer).start();
+            }
             if (net.submit(peer, randomEdit(random, i), "put sheet " + i) instanceof Outcome.Committed done
                     && peer.equals("pad")) {
-                sheets.put(done.transaction(), "" + i);
+                if (i % 5 > 0 || !(net.submit(peer, "undo " + done.transaction()) instanceof Outcome.Committed)) {
+                    sheets.put(done.transaction(), "" + i);
+                }
             }
             net.cluster.runFor(random.nextInt(2_000));
         }
@@ -192,7 +233,9 @@ class LimitedLaptopTest {
         for (int i = 100; i <= 160; i++) {
             String peer = List.of("north", "south", "pad").get(random.nextInt(3));
             String edit = randomEdit(random, i);
-            edit = peer.equals("pad") ? edit.replaceFirst("^(put \\w+|set exam . id) \\w+", "$1 " + i) : edit;
+            edit = peer.equals("pad")
+                    ? edit.replaceFirst("^(put \\w+|set \\w+ \\w+ (?:id|card)) \\w+", "$1 " + i)
+                    : edit;
             if (limited.submit(peer, edit) instanceof Outcome.Committed) {
                 assertThat(free.submit(peer, edit)).isInstanceOf(Outcome.Committed.class);
             }
@@ -212,7 +255,7 @@ class LimitedLaptopTest {
         String faculty = random.nextBoolean() ? "Law" : "Art";
         String course = random.nextBoolean() ? "L1" : "A1";
         int exam = random.nextInt(5);
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(15)) {
             case 0, 1 -> "put student %s %s %d".formatted(student, faculty, value);
             case 2 -> "set student %s faculty %s".formatted(student, faculty);
             case 3 -> "set student %s name %d".formatted(student, value);
@@ -220,6 +263,9 @@ class LimitedLaptopTest {
             case 7 -> "delete exam " + exam;
             case 8 -> "set exam %d id %d".formatted(exam, random.nextInt(5));
             case 9 -> "set exam %d grade NULL".formatted(exam);
+            case 10 -> "delete student " + student;
+            case 11 -> "set student %s id %s".formatted(student, random.nextBoolean() ? "bo" : "dee");
+            case 12 -> "set student %s card c%d".formatted(student, exam);
             default -> "set exam %d grade %d".formatted(exam, value);
         };
     }

@@ -216,7 +216,10 @@ public final class LaptopRights {
                 && limit(rel).uniques.stream()
                         .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
                         .flatMap(unique -> past.rows(rel, unique, at(after, unique)).stream())
-                        .allMatch(rival -> writes(rival, cells, past));
+                        .allMatch(rival -> wasEver(
+                                Stream.concat(Stream.of(rival), past.versions(rel, rel.table.key(), rival.at(rel.key)))
+                                        .iterator(),
+                                row -> writes(row, cells, past)));
     }
 
     /** A row that the laptop has entered may lack a parent, which then comes with it, or for which it is held. */
@@ -257,8 +260,10 @@ public final class LaptopRights {
     private boolean wasEver(Iterator<Image> versions, Predicate<Image> test) {
         Image last = versions.next();
         Set<Tau> others = Sets.filter(births(last), birth -> birth.origin() != laptop);
+        // The laptop itself knows what it has heard, and so goes by the last.
         return test.test(last)
                 || Streams.stream(versions)
+                        .limit(plan.self == laptop ? 0 : Long.MAX_VALUE)
                         .filter(row -> !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
                         .anyMatch(test);
     }

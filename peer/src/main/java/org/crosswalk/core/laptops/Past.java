@@ -61,13 +61,20 @@ final class Past {
 
     private static List<Image> find(Tables tables, Rel rel, List<Integer> columns, List<Value> values) {
         Access access = rel.access(columns);
-        return values.contains(Value.NULL)
-                ? List.of()
-                : tables.find(
-                        access,
-                        IntStream.of(access.columns())
-                                .mapToObj(c -> values.get(columns.indexOf(c)))
-                                .toList());
+        if (values.contains(Value.NULL)) {
+            return List.of();
+        }
+        List<Value> probe = IntStream.of(access.columns())
+                .mapToObj(c -> rel.table.columns().get(c).type().fitOrKeep(values.get(columns.indexOf(c))))
+                .toList();
+        // An index also lists a row under the values of earlier rows with its key.
+        return tables.find(access, probe).stream()
+                .filter(row -> access.isKey()
+                        || row.at(access.columns())
+                                .equals(probe.stream()
+                                        .map(tables.binding::resolve)
+                                        .toList()))
+                .toList();
     }
 
     private final class Moment implements World {
