@@ -46,6 +46,26 @@ enum FlatCase {
             run.expect("c", "exam", 1, 0);
         }
     },
+    COURSE_AWAY {
+        @Override
+        void play(FlatRun run) {
+            run.commit("a", run.put("a", "exam", -1, 1, 7));
+            loadExams(run);
+            run.takeAway("c");
+            deleteExams(run);
+            run.measure("each of those when c returns", run.size, () -> run.bringBack("c"));
+            run.expect("c", "exam", 1, 0);
+        }
+    },
+    HOLDS_AWAY {
+        @Override
+        void play(FlatRun run) {
+            run.commit("a", run.put("a", "exam", -1, 1, 7));
+            run.takeAway("laptop");
+            run.series("a standing hold, with the laptop away", i -> run.commit("a", run.put("a", "exam", i, 1, -1)));
+            run.expect("c", "exam", 1, run.size);
+        }
+    },
     BACKLOG {
         @Override
         void play(FlatRun run) {

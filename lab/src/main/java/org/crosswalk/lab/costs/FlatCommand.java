@@ -46,7 +46,7 @@ public final class FlatCommand implements Callable<Integer> {
                 boolean isFlat = growth <= FlatCase.MOST_GROWTH;
                 growing += isFlat ? 0 : 1;
                 System.out.printf(
-                        "%s %.1f times, %s: %s%n",
+                        "%s %.2f times, %s: %s%n",
                         isFlat ? "flat " : "GROWS", growth, each, first.get(i).what());
                 System.out.printf(
                         "  at %d: %s%n  at %d: %s%n",
