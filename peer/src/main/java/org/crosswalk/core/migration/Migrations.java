@@ -1,6 +1,5 @@
 package org.crosswalk.core.migration;
 
-import org.crosswalk.core.replay.Sayings;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
@@ -14,7 +13,7 @@ import org.crosswalk.core.store.Store;
 /** Gives a store the migrations that it has not had. */
 public final class Migrations {
     /** Oldest first. Add one at the end, and raise {@link Format#MIGRATIONS}. */
-    private static final List<Migration> ALL = List.of(new Migration(Space.SAID, Sayings::migrate));
+    private static final List<Migration> ALL = List.of();
 
     private Migrations() {}
 

@@ -25,7 +25,6 @@ final class Rerun {
     private final BiConsumer<Integer, Stamps> rests;
     private final Reading reading;
 
-    private Sayings.Stored asStored = Sayings.Stored.NONE;
     /** The stored timeline and the new one. Both begin with the last saying before the first transaction that is run. */
     private List<Saying> old = List.of();
 
@@ -71,8 +70,7 @@ final class Rerun {
 
     /** A wary speaker gives no new support round a recursion, even if it loses none. */
     void run(Tau from, Tau horizon, boolean isWary) {
-        asStored = replay.sayings.read(speaker, side, from.txn());
-        old = asStored.sayings();
+        old = replay.sayings.since(speaker, side, from.txn());
         while (kept < old.size() && old.get(kept).tau().isBefore(from)) {
             made.add(old.get(kept++));
         }
@@ -159,15 +157,11 @@ final class Rerun {
                 side,
                 old.getLast().said().stoppedAt(),
                 made.getLast().said().stoppedAt());
-        if (made.equals(old)) {
-            return 0;
-        }
-        replay.sayings.replace(speaker, side, asStored, made);
         if (old.size() == kept) {
-            return emitDifference(sink);
+            return made.size() == kept ? 0 : replace(sink);
         }
         Map<Integer, Map<Change, Change>> net = new TreeMap<>();
-        int rewritten = emitDifference((peer, change) -> {
+        int rewritten = replace((peer, change) -> {
             if (net.computeIfAbsent(peer, _ -> new LinkedHashMap<>()).putIfAbsent(change, change)
                     instanceof Change same) {
                 same.count += change.count;
@@ -179,18 +173,24 @@ final class Rerun {
         return rewritten;
     }
 
-    private int emitDifference(BiConsumer<Integer, Change> sink) {
+    private int replace(BiConsumer<Integer, Change> sink) {
         int rewritten = 0;
         for (int was = kept, is = kept; was < old.size() || is < made.size(); ) {
             Tau tau = Tau.min(tauAt(old, was), tauAt(made, is));
             Saying before = tauAt(old, was).equals(tau) ? old.get(was++) : null;
             Saying after = tauAt(made, is).equals(tau) ? made.get(is++) : null;
+            boolean stands = Objects.equals(before, after);
             if (before != null) {
                 before.emit(old.get(was - 2), -1, sink);
-                rewritten += before.equals(after) ? 0 : 1;
+                rewritten += stands ? 0 : 1;
             }
-            if (after != null) {
+            if (after == null) {
+                replay.sayings.delete(speaker, side, tau);
+            } else {
                 after.emit(made.get(is - 2), 1, sink);
+                if (!stands) {
+                    replay.sayings.put(speaker, side, after);
+                }
             }
         }
         return rewritten;

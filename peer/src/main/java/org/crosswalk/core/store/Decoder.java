@@ -82,11 +82,6 @@ public final class Decoder {
         return list(this::tau).toArray(new Tau[0]);
     }
 
-    /** How many bytes one of the numbers of a tau has, given its first. */
-    public static int lengthOfOrdered(int first) {
-        return 1 + Math.max(0, (first & 0xff) - Encoder.MOST_IN_ONE_BYTE);
-    }
-
     private long ordered() {
         int head = octet();
         long number = head <= Encoder.MOST_IN_ONE_BYTE ? head : 0;
@@ -133,13 +128,6 @@ public final class Decoder {
         int length = count();
         position += length;
         return Arrays.copyOfRange(bytes, position - length, position);
-    }
-
-    /** The bytes up to the end. */
-    public byte[] rest() {
-        int from = position;
-        position = bytes.length;
-        return Arrays.copyOfRange(bytes, from, position);
     }
 
     public String text() {
