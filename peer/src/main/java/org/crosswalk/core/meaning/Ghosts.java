@@ -31,14 +31,14 @@ final class Ghosts {
     void speak(Tables now, Image ghost) {
         Life life = ghost.life();
         Tables then = tables.before(life.left);
-        boolean isLate = readCells(ghost)
+        boolean isCorrected = isCorrected(ghost);
+        boolean isLate = isCorrected && readCells(ghost)
                 .map(List::getFirst)
                 .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
         Image asThen = then.resolved(
                 life.isDeleted && tables.before(life.deletedAt).current(ghost) instanceof Image last
                         ? ghost.withEntriesOf(last)
                         : ghost);
-        boolean isCorrected = readCells(ghost).flatMap(List::stream).anyMatch(Cell::isCorrection);
         List<Join> joins = new ArrayList<>(speaker.rules.joins(asThen, isLocal, then));
         speaker.rules.joinsOfGhosts(rel, isLocal).stream()
                 .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
@@ -77,6 +77,17 @@ final class Ghosts {
                 }
             }
         }
+    }
+
+    private boolean isCorrected(Image row) {
+        for (int column = 0; column < rel.width; column++) {
+            for (Cell cell : rel.isRead[column] ? row.cells().get(column) : List.<Cell>of()) {
+                if (cell.isCorrection()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private Stream<List<Cell>> readCells(Image row) {

@@ -186,11 +186,13 @@ public final class Rel {
 
     /** The placeholder of a column that is left out. */
     Value blank(int column, List<Value> rowKey) {
+        List<Value> usual = new ArrayList<>(rowKey);
+        usual.replaceAll(Unknown::usual);
         return names.ofCell(
                 atlas.peerName(peer),
                 atlas.numbers.withFirstColumns(id),
                 column,
-                rowKey.stream().map(Unknown::usual).toList());
+                usual);
     }
 
     /** Two births can share it, so callers test what they find. */

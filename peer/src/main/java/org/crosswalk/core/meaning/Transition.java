@@ -89,18 +89,26 @@ final class Transition {
             replace(old, Statement.of(source, body));
             return;
         }
-        Tau deleted = next.erasures.stream().map(Erasure::stamp).reduce(next.firstDelete, Tau::max);
+        Tau deleted = next.firstDelete;
+        for (Erasure erasure : next.erasures) {
+            deleted = Tau.max(deleted, erasure.stamp());
+        }
         if (old.members().size() >= State.MOST_MEMBERS
                 && old.members().get(old.members().size() - State.MOST_MEMBERS).isAfter(deleted)) {
             return;
         }
         Tau date = old.claim().member();
-        boolean isNews = body.member().isAfter(date)
-                && (next.inputs.stream().anyMatch(other -> old.disagreesWith(other.claim(), date.txn()))
-                        || next.marks.stream()
-                                .anyMatch(mark ->
-                                        old.disagreesWith(mark.asClaim(body.cells().length, Tau.NONE), date.txn())));
+        boolean isNews = body.member().isAfter(date) && isDisputedSince(old, date.txn(), body.cells().length);
         replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
+    }
+
+    private boolean isDisputedSince(Statement statement, Tau since, int width) {
+        for (Statement other : next.inputs) {
+            if (statement.disagreesWith(other.claim(), since)) {
+                return true;
+            }
+        }
+        return !next.marks.isEmpty() && next.marks.stream().anyMatch(mark -> statement.disagreesWith(mark.asClaim(width, Tau.NONE), since));
     }
 
     private void change(@Nullable Statement old, long source, Claim body) {

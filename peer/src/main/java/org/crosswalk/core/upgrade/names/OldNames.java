@@ -30,6 +30,8 @@ public final class OldNames {
     /** By table, and by peer and columns. A role is the hash of a long text, and each row needs one. */
     private final IdentityHashMap<Table, Map<List<Object>, Long>> rolesOfCodes = new IdentityHashMap<>();
 
+    private final IdentityHashMap<Table, Map<List<Object>, Formula.Invented>> cells = new IdentityHashMap<>();
+
     /** @param network the last definition that such a release ran, so that no later edition renames anything */
     public OldNames(Network network, byte[] networkKey) {
         this.network = network;
@@ -72,7 +74,7 @@ public final class OldNames {
 
     /** What stands in a NOT NULL column that a mapping leaves out. */
     public Value ofCell(String peer, Table table, int column, List<Value> key) {
-        Formula.Invented cell = Formula.ofCell(new PeerTable(peer, table), column, List.of(), false);
+        Formula.Invented cell = cells.computeIfAbsent(table, _ -> new HashMap<>(2)).computeIfAbsent(List.of(peer, column), _ -> Formula.ofCell(new PeerTable(peer, table), column, List.of(), false));
         return hasher.name(cell.sort(), cell.role(), key);
     }
 
