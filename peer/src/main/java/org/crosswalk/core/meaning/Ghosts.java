@@ -32,9 +32,10 @@ final class Ghosts {
         Life life = ghost.life();
         Tables then = tables.before(life.left);
         boolean isCorrected = isCorrected(ghost);
-        boolean isLate = isCorrected && readCells(ghost)
-                .map(List::getFirst)
-                .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
+        boolean isLate = isCorrected
+                && readCells(ghost)
+                        .map(List::getFirst)
+                        .anyMatch(cell -> cell.isCorrection() && cell.age().isAfter(life.left));
         Image asThen = then.resolved(
                 life.isDeleted && tables.before(life.deletedAt).current(ghost) instanceof Image last
                         ? ghost.withEntriesOf(last)

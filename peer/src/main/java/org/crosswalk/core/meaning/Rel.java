@@ -188,11 +188,7 @@ public final class Rel {
     Value blank(int column, List<Value> rowKey) {
         List<Value> usual = new ArrayList<>(rowKey);
         usual.replaceAll(Unknown::usual);
-        return names.ofCell(
-                atlas.peerName(peer),
-                atlas.numbers.withFirstColumns(id),
-                column,
-                usual);
+        return names.ofCell(atlas.peerName(peer), atlas.numbers.withFirstColumns(id), column, usual);
     }
 
     /** Two births can share it, so callers test what they find. */

@@ -108,7 +108,8 @@ final class Transition {
                 return true;
             }
         }
-        return !next.marks.isEmpty() && next.marks.stream().anyMatch(mark -> statement.disagreesWith(mark.asClaim(width, Tau.NONE), since));
+        return !next.marks.isEmpty()
+                && next.marks.stream().anyMatch(mark -> statement.disagreesWith(mark.asClaim(width, Tau.NONE), since));
     }
 
     private void change(@Nullable Statement old, long source, Claim body) {

@@ -25,7 +25,7 @@ final class Cursor implements AutoCloseable {
     Cursor(RocksDB db, int longestBound) {
         boundBytes = ByteBuffer.allocateDirect(Math.max(256, longestBound));
         bound = new DirectSlice(boundBytes, 0);
-        options = new ReadOptions().setIterateUpperBound(bound).setAutoPrefixMode(true);
+        options = new ReadOptions().setIterateUpperBound(bound);
         iterator = db.newIterator(options);
     }
 

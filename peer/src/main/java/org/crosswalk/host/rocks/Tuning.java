@@ -1,6 +1,5 @@
 package org.crosswalk.host.rocks;
 
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -21,7 +20,6 @@ final class Tuning implements AutoCloseable {
 
     private final Cache cache = new LRUCache(CACHE_BYTES, 1);
     private final BloomFilter filter = new BloomFilter(10);
-    private final CompressionOptions fastest = new CompressionOptions().setLevel(1).setEnabled(true);
 
     final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
@@ -46,11 +44,6 @@ final class Tuning implements AutoCloseable {
             .setMaxBytesForLevelBase(4 * MEMTABLE_BYTES)
             .setTargetFileSizeBase(MEMTABLE_BYTES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            // Nine tenths of a large store are in its last level, which this makes a quarter smaller.
-            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-            .setBottommostCompressionOptions(fastest)
-            // A scan within one such prefix, as for the readers of a row, passes over the files whose filters lack it.
-            .useCappedPrefixExtractor(1 + Long.BYTES)
             .setMaxBackgroundJobs(2)
             // A file that is synced all at once stands in front of the commits of every peer on its disk.
             .setBytesPerSync(512 << 10)
@@ -72,7 +65,6 @@ final class Tuning implements AutoCloseable {
         unlogged.close();
         flushedOnly.close();
         options.close();
-        fastest.close();
         filter.close();
         cache.close();
     }

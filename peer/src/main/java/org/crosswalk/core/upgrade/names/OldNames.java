@@ -74,7 +74,10 @@ public final class OldNames {
 
     /** What stands in a NOT NULL column that a mapping leaves out. */
     public Value ofCell(String peer, Table table, int column, List<Value> key) {
-        Formula.Invented cell = cells.computeIfAbsent(table, _ -> new HashMap<>(2)).computeIfAbsent(List.of(peer, column), _ -> Formula.ofCell(new PeerTable(peer, table), column, List.of(), false));
+        Formula.Invented cell = cells.computeIfAbsent(table, _ -> new HashMap<>(2))
+                .computeIfAbsent(
+                        List.of(peer, column),
+                        _ -> Formula.ofCell(new PeerTable(peer, table), column, List.of(), false));
         return hasher.name(cell.sort(), cell.role(), key);
     }
 
