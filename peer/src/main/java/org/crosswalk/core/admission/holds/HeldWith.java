@@ -34,11 +34,7 @@ final class HeldWith {
                     && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
                             ? followsOwnInsert(row, shown, event, visibility)
-                            : follows(
-                                    row,
-                                    startsOrBuries(event) ? shownBefore.getOrDefault(event.tau.txn(), shown) : shown,
-                                    event,
-                                    visibility))) {
+                            : follows(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility))) {
                 found.add(event.txn);
             }
         });
