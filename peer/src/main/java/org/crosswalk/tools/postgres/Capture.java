@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the applications' commits into the outbox and the base, and notes in the same transaction how far it has read the log. */
 final class Capture {
-    /** More commits than this at a time share transactions at the peer, each of which waits for its disk. */
-    private static final int BATCHES_AT_A_TIME = 16;
+    /** When more commits than this wait, they share transactions at the peer, each of which waits for its disk. */
+    private static final int WAITING_BATCHES = 16;
 
+    private static final int ROWS_A_BATCH = 1_000;
     private static final int ROWS_AT_A_TIME = 16_000;
 
     private final Session session;
@@ -132,32 +133,35 @@ final class Capture {
         } catch (SQLException e) {
             throw Session.isRefusal(e) ? new Slot.GapException("the log does not fit the rows: " + e.getMessage()) : e;
         }
-        for (var batch : Lists.partition(commits, Math.max(1, Math.ceilDiv(commits.size(), BATCHES_AT_A_TIME)))) {
+        int batches = Math.max(1 + net.size() / ROWS_A_BATCH, WAITING_BATCHES - outbox.unsent().size());
+        for (var batch : Lists.partition(commits, Math.max(1, Math.ceilDiv(commits.size(), batches)))) {
             outbox.add(UUID.randomUUID(), batch);
         }
         session.run("UPDATE crosswalk.state SET lsn = ?", slot.readLsn());
         return net;
     }
 
-    /** As a delete and an insert, of which the net change is an update if the key has stayed. */
     private static void replay(Slot.Write write, Map<RowKey, List<Value>> rows, List<RowChange> changes)
             throws SQLException {
         SharedTable shared = write.shared();
-        List<Value> old = null;
-        if (write.oldKey() != null) {
-            old = rows.remove(write.oldKey());
-            if (old == null) {
-                throw new Slot.GapException("the log changes a row of " + shared.name() + " that it never inserted");
-            }
-            changes.add(new RowChange(shared, write.oldKey(), old, null));
+        RowKey oldKey = write.oldKey();
+        List<Value> old = oldKey == null ? null : rows.remove(oldKey);
+        if (oldKey != null && old == null) {
+            throw new Slot.GapException("the log changes a row of " + shared.name() + " that it never inserted");
         }
-        if (write.row() != null) {
-            List<Value> row = new ArrayList<>();
-            for (Value value : write.row()) {
-                row.add(value != null ? value : Objects.requireNonNull(old).get(row.size()));
-            }
-            rows.put(shared.keyOf(row), row);
-            changes.add(new RowChange(shared, shared.keyOf(row), null, row));
+        List<Value> row = new ArrayList<>();
+        for (Value value : Objects.requireNonNullElse(write.row(), List.<Value>of())) {
+            row.add(value != null ? value : Objects.requireNonNull(old).get(row.size()));
+        }
+        RowKey key = row.isEmpty() ? null : shared.keyOf(row);
+        boolean staysPut = Objects.equals(key, oldKey);
+        if (oldKey != null && !staysPut) {
+            changes.add(new RowChange(shared, oldKey, old, null));
+        }
+        if (key != null) {
+            rows.put(key, row);
+            changes.add(
+                    staysPut ? new RowChange(shared, key, old, row) : new RowChange(shared, key, null, row, oldKey));
         }
     }
 }

@@ -47,6 +47,10 @@ final class ChangeJson {
         out.writeStringField("table", table.name());
         out.writeFieldName("key");
         ValueJson.writeKey(out, table, change.key().values());
+        if (change.formerKey() != null) {
+            out.writeFieldName("former_key");
+            ValueJson.writeKey(out, table, change.formerKey().values());
+        }
         write(out, "before", table, change.before());
         write(out, "after", table, change.after());
         out.writeEndObject();
@@ -82,9 +86,14 @@ final class ChangeJson {
         }
         return new RowChange(
                 shared,
-                new RowKey(shared.table().name(), values(shared, shared.key(), change.path("key"))),
+                key(shared, change.path("key")),
                 row(shared, change.path("before")),
-                row(shared, change.path(after)));
+                row(shared, change.path(after)),
+                change.has("former_key") ? key(shared, change.path("former_key")) : null);
+    }
+
+    private static RowKey key(SharedTable shared, JsonNode cells) {
+        return new RowKey(shared.table().name(), values(shared, shared.key(), cells));
     }
 
     private static @Nullable List<Value> row(SharedTable shared, JsonNode cells) {

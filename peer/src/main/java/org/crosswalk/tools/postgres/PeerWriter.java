@@ -9,22 +9,15 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
-import org.crosswalk.model.network.Table;
-import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Commits changes at the peer, each with what its author saw, and remembers their keys for {@link Arrivals}. */
@@ -87,8 +80,7 @@ final class PeerWriter {
                 .filter(change -> !change.isEmpty())
                 .sorted(order)
                 .toList();
-        Optional<String> unfit =
-                sorted.stream().flatMap(PeerWriter::unfitValues).findFirst();
+        Optional<String> unfit = sorted.stream().flatMap(Edits::unfitValues).findFirst();
         if (unfit.isPresent()) {
             return unfit;
         }
@@ -114,21 +106,6 @@ final class PeerWriter {
         }
     }
 
-    private static Stream<String> unfitValues(RowChange change) {
-        List<Value> row = Objects.requireNonNullElse(change.after(), List.of());
-        Table table = change.shared().table();
-        return IntStream.range(0, row.size())
-                .filter(i -> isUnfit(table, i, row)
-                        && (!change.isUpdate() || change.changedColumns().contains(i)))
-                .mapToObj(i ->
-                        table.name() + "." + table.columns().get(i).name() + " cannot be " + Values.text(row.get(i)));
-    }
-
-    private static boolean isUnfit(Table table, int column, List<Value> row) {
-        return row.get(column) instanceof Value.Text
-                && table.columns().get(column).type().kind() != Type.Kind.TEXT;
-    }
-
     private void commit(UUID id, List<RowChange> changes, Predicate<RowChange> hasRow)
             throws SQLException, IOException {
         List<RowChange> orphans = changes.stream()
@@ -138,39 +115,10 @@ final class PeerWriter {
             outbox.orphan(id, orphans);
             outbox.session().commit();
         }
-        List<Edit> edits = changes.stream()
-                .flatMap(change -> edits(change, hasRow.test(change)).stream())
-                .toList();
+        List<Edit> edits = Edits.of(changes, hasRow);
         if (!edits.isEmpty()) {
             outbox.markSent(id, changes, post(id, edits));
         }
-    }
-
-    private static List<Edit> edits(RowChange change, boolean hasRow) {
-        Table table = change.shared().table();
-        List<Value> key = change.key().values();
-        List<Value> before = change.before();
-        List<Value> after = change.after();
-        if (after == null) {
-            return hasRow ? List.of(new Edit.Delete(table, key, true)) : List.of();
-        }
-        if (before == null) {
-            return hasRow
-                    ? List.of(
-                            new Edit.Expect(table, key, null, true),
-                            new Edit.Upsert(
-                                    table,
-                                    SharedTable.cells(after, i -> after.get(i).isReal())))
-                    : List.of(new Edit.Insert(table, SharedTable.cells(after, _ -> true)));
-        }
-        List<Integer> columns = change.changedColumns();
-        Map<Integer, Value> seen = SharedTable.cells(before, columns::contains);
-        seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
-        return hasRow
-                ? List.of(
-                        new Edit.Expect(table, key, seen, !change.isFill()),
-                        new Edit.Update(table, key, SharedTable.cells(after, columns::contains)))
-                : List.of();
     }
 
     private String post(UUID id, List<Edit> edits) throws IOException {

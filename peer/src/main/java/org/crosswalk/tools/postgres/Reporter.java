@@ -85,8 +85,8 @@ final class Reporter implements AutoCloseable {
     }
 
     void progress(String activity, long rows, long total) {
+        problem = null;
         if (total >= ROWS_WORTH_A_BAR) {
-            problem = null;
             String bar = "#".repeat((int) (BAR_WIDTH * Math.min(rows, total) / total));
             progress.show("[" + Strings.padEnd(bar, BAR_WIDTH, '.') + "] " + activity, rows, total);
         }

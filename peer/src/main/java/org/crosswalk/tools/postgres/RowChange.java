@@ -11,19 +11,36 @@ import java.util.stream.Collectors;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** A row before and after, where null is an absent row. */
+/**
+ * A row before and after, where null is an absent row.
+ *
+ * @param formerKey of an inserted row that an update has brought here from another key
+ */
 record RowChange(
         SharedTable shared,
         RowKey key,
         @Nullable List<Value> before,
-        @Nullable List<Value> after) {
+        @Nullable List<Value> after,
+        @Nullable RowKey formerKey) {
     /** A row with more text than this counts as several where memory is bounded. */
     static final double CHARS_OF_A_ROW = 500;
+
+    RowChange(SharedTable shared, RowKey key, @Nullable List<Value> before, @Nullable List<Value> after) {
+        this(shared, key, before, after, null);
+    }
 
     /** One change for each row, from its first state to its last. */
     static Map<RowKey, RowChange> net(Iterable<RowChange> changes) {
         Map<RowKey, RowChange> net = new LinkedHashMap<>();
-        changes.forEach(change -> net.merge(change.key, change, RowChange::then));
+        for (RowChange change : changes) {
+            // A row that has moved twice has come from its first key.
+            RowKey first = change.formerKey != null
+                            && net.get(change.formerKey) instanceof RowChange left
+                            && left.formerKey != null
+                    ? left.formerKey
+                    : change.formerKey;
+            net.merge(change.key, change.from(first), RowChange::then);
+        }
         return net;
     }
 
@@ -36,7 +53,7 @@ record RowChange(
     /** What the other side has changed between the two is no part of the result. */
     RowChange then(RowChange later) {
         if (!later.isUpdate() || after == null) {
-            return with(before, later.after);
+            return with(before, later.after).from(later.after == null ? formerKey : later.formerKey);
         }
         return with(
                 before == null ? null : with(after, before).appliedTo(later.before),
@@ -44,7 +61,11 @@ record RowChange(
     }
 
     RowChange with(@Nullable List<Value> otherBefore, @Nullable List<Value> otherAfter) {
-        return new RowChange(shared, key, otherBefore, otherAfter);
+        return new RowChange(shared, key, otherBefore, otherAfter, formerKey);
+    }
+
+    RowChange from(@Nullable RowKey other) {
+        return new RowChange(shared, key, before, after, other);
     }
 
     boolean isUpdate() {

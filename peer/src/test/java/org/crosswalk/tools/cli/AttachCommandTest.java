@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class AttachCommandTest extends WithAttachedPostgres {
     @Test
     void rowsGoBothWaysWithEachSidesOwnIds() throws Exception {
-        at("south", "INSERT INTO student VALUES (3, 'Cy', NULL, 0); INSERT INTO mark VALUES (3, 'L101', 7.5)");
+        at("south", "INSERT INTO student VALUES (3, 'Cy', NULL, 0, NULL); INSERT INTO mark VALUES (3, 'L101', 7.5)");
         sql(
                 "INSERT INTO \"Sample\" VALUES ('a', '2026-01-02 03:04:05.678+02', '2001-02-03', true, 0.1, E'=1;\\n\"x\" ', '{\"a\":1}')");
         attach();
@@ -42,6 +42,15 @@ class AttachCommandTest extends WithAttachedPostgres {
         awaitRows("north", "SELECT count(*) FROM exam", "[[0]]");
         awaitStudents("1|Ada|2|0\n2|Bo|1|0\n3|Cyd||0");
 
+        at("south", "UPDATE student SET credits = 7 WHERE id = 2");
+        awaitRows("SELECT credits FROM student WHERE id = 2", "7");
+        at("south", "UPDATE student SET note = 'follows her' WHERE id = 2");
+        sql("UPDATE student SET id = 20 WHERE id = 2; UPDATE student SET id = 21, name = 'Bob' WHERE id = 20");
+        awaitRows(
+                "south",
+                "SELECT id, name, credits, note FROM student WHERE locker = 1",
+                "[[21,\"Bob\",7,\"follows her\"]]");
+
         sql("UPDATE \"Sample\" SET body = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 1000) i)");
         sql("UPDATE \"Sample\" SET code = 'b'");
         awaitRows("north", "SELECT code, length(body) FROM sample", "[[\"b\",32000]]");
@@ -59,13 +68,13 @@ class AttachCommandTest extends WithAttachedPostgres {
     @Test
     void aCommitThatLosesARaceIsMergedOrHeldAndOverridesOnlyWhatItSaw() throws Exception {
         sql("SET ROLE registrar; CREATE TABLE loan (student bigint REFERENCES student); INSERT INTO loan VALUES (1)");
-        at("south", "INSERT INTO student VALUES (7, 'Gus', NULL, 1)");
+        at("south", "INSERT INTO student VALUES (7, 'Gus', NULL, 1, NULL)");
         attach();
         awaitStudents("1|Ada|1|0\n2|Bo|2|0\n7|Gus||1");
         killAttach();
         at(
                 "south",
-                "BEGIN; UPDATE student SET credits = 5 WHERE id IN (1, 7); INSERT INTO student VALUES (3, 'Cy', 9, 0); COMMIT");
+                "BEGIN; UPDATE student SET credits = 5 WHERE id IN (1, 7); INSERT INTO student VALUES (3, 'Cy', 9, 0, NULL); COMMIT");
         at("north", "DELETE FROM student WHERE id = 2");
         site.settle();
         sql("UPDATE student SET name = name || '!'; UPDATE student SET credits = 2 WHERE id = 7");
@@ -153,7 +162,7 @@ class AttachCommandTest extends WithAttachedPostgres {
         sql("UPDATE crosswalk.state SET event = '0-0'");
         sql(
                 "DELETE FROM student WHERE id = 2; INSERT INTO student VALUES (3, 'Cy'); UPDATE student SET credits = 4 WHERE id = 1");
-        at("south", "INSERT INTO student VALUES (4, 'Di', NULL, 0); UPDATE student SET name = 'Ade' WHERE id = 1");
+        at("south", "INSERT INTO student VALUES (4, 'Di', NULL, 0, NULL); UPDATE student SET name = 'Ade' WHERE id = 1");
         site.settle();
         attach();
         awaitStudents("1|Ade|1|4\n3|Cy||0\n4|Di||0");
@@ -171,7 +180,7 @@ class AttachCommandTest extends WithAttachedPostgres {
         awaitRows("north", "SELECT id FROM student ORDER BY id", "[[1],[4],[5],[7]]");
         site.kill("north");
         Files.move(site.data().resolve("north"), scratch.resolve("lost"));
-        at("south", "INSERT INTO student VALUES (6, 'Flo', NULL, 0)");
+        at("south", "INSERT INTO student VALUES (6, 'Flo', NULL, 0, NULL)");
         site.up();
         awaitStudents("1|Ade|1|4\n4|Di||0\n5|Ed||0\n6|Flo||0\n7|Gus||0");
         awaitRows("SELECT student, course FROM exam ORDER BY 1", "4|1\n5|1");

@@ -59,7 +59,7 @@ abstract class WithAttachedPostgres {
                         addresses(),
                         "peers/south/schema.sql",
                         """
-                CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, locker INTEGER, credits INTEGER);
+                CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, locker INTEGER, credits INTEGER, note TEXT);
                 CREATE TABLE mark (student INTEGER, code TEXT, grade DECIMAL(3, 1), PRIMARY KEY (student, code));
                 """,
                         "mappings/all.map",
