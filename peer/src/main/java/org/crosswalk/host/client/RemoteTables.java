@@ -157,11 +157,7 @@ public record RemoteTables(
     }
 
     /** The body of a transaction with this id. */
-    public static void write(JsonGenerator out, String id, List<Edit> edits) throws IOException {
-        write(out, id, null, edits);
-    }
-
-    private static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits)
+    public static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits)
             throws IOException {
         out.writeStartObject();
         out.writeStringField("id", id);

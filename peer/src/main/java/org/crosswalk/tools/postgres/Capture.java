@@ -133,7 +133,8 @@ final class Capture {
         } catch (SQLException e) {
             throw Session.isRefusal(e) ? new Slot.GapException("the log does not fit the rows: " + e.getMessage()) : e;
         }
-        int batches = Math.max(1 + net.size() / ROWS_A_BATCH, WAITING_BATCHES - outbox.unsent().size());
+        int batches = Math.max(
+                1 + net.size() / ROWS_A_BATCH, WAITING_BATCHES - outbox.unsent().size());
         for (var batch : Lists.partition(commits, Math.max(1, Math.ceilDiv(commits.size(), batches)))) {
             outbox.add(UUID.randomUUID(), batch);
         }

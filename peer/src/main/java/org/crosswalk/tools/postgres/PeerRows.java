@@ -37,21 +37,28 @@ record PeerRows(RemoteTables remote) {
         Map<RowKey, List<Value>> found = new HashMap<>();
         for (var ofTable : RowKey.byTable(keys).entrySet()) {
             Table table = remote.table(ofTable.getKey());
-            for (List<List<Value>> part : Lists.partition(ofTable.getValue(), KEYS_A_QUERY)) {
-                String query = "SELECT %s FROM %s WHERE (%s) IN (%s)"
-                        .formatted(
-                                SqlText.columns(table),
-                                SqlText.name(table.name()),
-                                SqlText.columns(table, table.key()),
-                                part.stream().map(SqlText::row).collect(Collectors.joining(", ")));
-                for (List<Value> cells : remote.query(query).rows()) {
-                    List<Value> row = Streams.zip(
-                                    table.columns().stream(),
-                                    cells.stream(),
-                                    (column, cell) -> column.type().fitOrKeep(cell))
-                            .toList();
-                    found.put(new RowKey(table.name(), SharedTable.pick(row, table.key())), row);
-                }
+            found.putAll(find(table, table.key(), ofTable.getValue()));
+        }
+        return found;
+    }
+
+    /** The rows that have some of these values in these columns. */
+    Map<RowKey, List<Value>> find(Table table, List<Integer> columns, List<List<Value>> values) throws IOException {
+        Map<RowKey, List<Value>> found = new HashMap<>();
+        for (List<List<Value>> part : Lists.partition(values, KEYS_A_QUERY)) {
+            String query = "SELECT %s FROM %s WHERE (%s) IN (%s)"
+                    .formatted(
+                            SqlText.columns(table),
+                            SqlText.name(table.name()),
+                            SqlText.columns(table, columns),
+                            part.stream().map(SqlText::row).collect(Collectors.joining(", ")));
+            for (List<Value> cells : remote.query(query).rows()) {
+                List<Value> row = Streams.zip(
+                                table.columns().stream(),
+                                cells.stream(),
+                                (column, cell) -> column.type().fitOrKeep(cell))
+                        .toList();
+                found.put(new RowKey(table.name(), SharedTable.pick(row, table.key())), row);
             }
         }
         return found;

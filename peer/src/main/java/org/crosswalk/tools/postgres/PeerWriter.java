@@ -62,10 +62,10 @@ final class PeerWriter {
         }
     }
 
-    /** See {@link Holds.Side}. */
+    /** For a hold or a fill; see {@link Holds.Side}. */
     Optional<String> apply(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
         try {
-            return applyUnlessTooLarge(id, changes);
+            return apply(id, changes, false);
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;
@@ -74,8 +74,14 @@ final class PeerWriter {
         }
     }
 
+    /** For a new commit, which the caller parts if it is too large. */
+    Optional<String> applyNew(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
+        return apply(id, changes, true);
+    }
+
     /** Mostly the peer has the rows that PostgreSQL had, so it is asked for them only after a race. */
-    Optional<String> applyUnlessTooLarge(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
+    private Optional<String> apply(UUID id, Collection<RowChange> changes, boolean isNew)
+            throws SQLException, IOException {
         List<RowChange> sorted = changes.stream()
                 .filter(change -> !change.isEmpty())
                 .sorted(order)
@@ -95,8 +101,14 @@ final class PeerWriter {
                 if (e.status() != 409) {
                     throw e;
                 }
-                if (!RACES.contains(e.code()) || tries == TRIES_IN_A_RACE) {
-                    return Optional.of(String.valueOf(e.getMessage()));
+                boolean isRace = RACES.contains(e.code())
+                        || (isNew
+                                && e.code().equals("unique")
+                                && new EarlyIds(remote, outbox.session(), outbox.installation()).takeBack(sorted));
+                if (!isRace || tries == TRIES_IN_A_RACE) {
+                    return Optional.of(
+                            (e.code().equals("stale") ? "a deleted row has a child that PostgreSQL lacks: " : "")
+                                    + e.getMessage());
                 }
             }
             var present = new PeerRows(remote).find(Lists.transform(sorted, RowChange::key));
@@ -117,14 +129,14 @@ final class PeerWriter {
         }
         List<Edit> edits = Edits.of(changes, hasRow);
         if (!edits.isEmpty()) {
-            outbox.markSent(id, changes, post(id, edits));
+            outbox.markSent(id, changes, post(id, changes.getFirst().isFill() ? EarlyIds.REASON : null, edits));
         }
     }
 
-    private String post(UUID id, List<Edit> edits) throws IOException {
+    private String post(UUID id, @Nullable String reason, List<Edit> edits) throws IOException {
         try {
             return remote.client()
-                    .commit(Json.bytes(out -> RemoteTables.write(out, id.toString(), edits)))
+                    .commit(Json.bytes(out -> RemoteTables.write(out, id.toString(), reason, edits)))
                     .path("transaction")
                     .asText();
         } catch (ApiException e) {

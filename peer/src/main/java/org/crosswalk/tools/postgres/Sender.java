@@ -45,7 +45,7 @@ record Sender(Outbox outbox, PeerWriter writer, Holds holds, Reporter reporter) 
                                             RowChange.net(Iterables.concat(commits))
                                                     .values())
                                     .isEmpty())
-                    || holds.settle(id, commits, writer::applyUnlessTooLarge);
+                    || holds.settle(id, commits, writer::applyNew);
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;

@@ -5,6 +5,8 @@ import static org.crosswalk.host.process.TestNetwork.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,6 +35,15 @@ class AttachCommandTest extends WithAttachedPostgres {
                         "[[\"a\",\"2026-01-02T01:04:05.678\",\"2001-02-03\",false,0.1,\"=1;\\n\\\"x\\\" \",\"{\\\"a\\\": 1}\"]]");
         at("south", "INSERT INTO mark VALUES (1, 'A1', 9)");
         awaitRows("SELECT course, grade FROM exam WHERE student = 1", "2|9.0");
+
+        try (Connection application = postgres.connect();
+                Statement statement = application.createStatement()) {
+            statement.execute("BEGIN; INSERT INTO course (code, title) VALUES ('B2', 'Both')");
+            at("south", "INSERT INTO mark VALUES (2, 'B2', 6)");
+            awaitRows("north", "SELECT id FROM course WHERE code = 'B2'", "[[4]]");
+            statement.execute("COMMIT");
+        }
+        awaitRows("SELECT course, (SELECT count(*) FROM crosswalk.held) FROM exam WHERE student = 2", "3|0");
 
         sql("ALTER TABLE student ADD remark text; UPDATE student SET remark = 'kept' WHERE id = 1");
         at("north", "UPDATE student SET locker = 3 - locker WHERE id < 3");
@@ -162,7 +173,9 @@ class AttachCommandTest extends WithAttachedPostgres {
         sql("UPDATE crosswalk.state SET event = '0-0'");
         sql(
                 "DELETE FROM student WHERE id = 2; INSERT INTO student VALUES (3, 'Cy'); UPDATE student SET credits = 4 WHERE id = 1");
-        at("south", "INSERT INTO student VALUES (4, 'Di', NULL, 0, NULL); UPDATE student SET name = 'Ade' WHERE id = 1");
+        at(
+                "south",
+                "INSERT INTO student VALUES (4, 'Di', NULL, 0, NULL); UPDATE student SET name = 'Ade' WHERE id = 1");
         site.settle();
         attach();
         awaitStudents("1|Ade|1|4\n3|Cy||0\n4|Di||0");

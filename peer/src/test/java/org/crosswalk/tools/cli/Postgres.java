@@ -104,10 +104,14 @@ final class Postgres implements AutoCloseable {
         return run(List.of(programs.resolve(program).toString(), "-d", url("admin")), arguments);
     }
 
+    Connection connect() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=admin&sslmode=disable");
+    }
+
     /** Tells whether it was acknowledged. */
     boolean tryStatement(String sql) {
-        try (Connection connection = DriverManager.getConnection(
-                        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=admin&sslmode=disable");
+        try (Connection connection = connect();
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
             return true;
