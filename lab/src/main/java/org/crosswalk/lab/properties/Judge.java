@@ -126,9 +126,8 @@ final class Judge {
         Value value = turn.after().value(cell);
         Set<Value> offered = turn.implied().values(cell);
         boolean isId = cell.column() == cell.row().table().columns().size();
-        boolean isLoserShown = move.takesAway()
-                && (before.own.contains(move.row()) || !ended().isEmpty())
-                && before.shown.containsEntry(cell, value);
+        boolean isLoserShown =
+                move.takesAway() && (move.clears() || !ended().isEmpty()) && before.shown.containsEntry(cell, value);
         boolean mayStay = turn.keeps(cell)
                 && (hasSameOffers(cell) || after.own.contains(cell.row()) || after.corrected.contains(cell));
         requireOf(
@@ -197,7 +196,9 @@ final class Judge {
                 && before.typed.entries().stream()
                         .anyMatch(typed -> ended().contains(typed.getKey().row())
                                 && typed.getValue().equals(was))
-                && (value.isReal() ? before.typed.containsEntry(cell, value) : before.shown.containsEntry(cell, value));
+                && (value.isReal()
+                        ? before.typed.containsEntry(cell, value)
+                        : before.shown.containsEntry(cell, value) || !before.typed.containsKey(cell));
     }
 
     /** A later insert has brought back a hidden row, and "a real value beats a NULL" in the own row under its key. A new key is an insert too. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.store.Decoder;
@@ -185,11 +186,16 @@ public record Claim(
 
     /** A patch of its values in some columns that are later than this time. */
     Claim after(Tau time, IntPredicate columns) {
-        Cell[] later = new Cell[cells.length];
-        for (int c = 0; c < later.length; c++) {
-            later[c] = cells[c] != null && cells[c].age().isAfter(time) && columns.test(c) ? cells[c] : null;
+        return patch(Tau.NONE, 0, cells).less((column, cell) -> cell.age().isAtMost(time) || !columns.test(column));
+    }
+
+    /** Without some cells, which are tested with their columns. */
+    Claim less(BiPredicate<Integer, Cell> goes) {
+        Cell[] left = new Cell[cells.length];
+        for (int c = 0; c < left.length; c++) {
+            left[c] = cells[c] == null || goes.test(c, cells[c]) ? null : cells[c];
         }
-        return patch(Tau.NONE, 0, later);
+        return withCells(left);
     }
 
     Claim withCells(Cell[] others) {

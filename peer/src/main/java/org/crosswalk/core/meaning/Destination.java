@@ -93,7 +93,7 @@ final class Destination {
             isEcho |= result.isEcho() && !result.cause().route().isReturned && home != null;
             for (Spot child : target.references) {
                 Route route = derivation.read(child).getFirst().route();
-                if (Home.in(derivation.row(child.atom()).support().homes(), target.table) instanceof Home childs
+                if (homeOfParent(child) instanceof Home childs
                         && route.visited(target.formulas[column].place(), true)
                         && !route.isReturned
                         && !isOnlyBeside(route, column)) {
@@ -103,6 +103,23 @@ final class Destination {
             }
         }
         return isEcho;
+    }
+
+    /** Where a child's parent came from, or null. A support that refers to another parent knows only that one's home. */
+    private @Nullable Home homeOfParent(Spot reference) {
+        Value parent = derivation.read(reference).getFirst().value();
+        for (Image.Witness support : derivation.row(reference.atom()).witnesses()) {
+            if (!(support.claim().cell(reference.column()) instanceof Cell said)
+                    || said.value().equals(parent)
+                    || derivation
+                            .tables()
+                            .binding
+                            .resolve(said.value())
+                            .equals(derivation.tables().binding.resolve(parent))) {
+                return Home.in(support.claim().homes(), target.table);
+            }
+        }
+        return null;
     }
 
     boolean isCorrectedKey(int column) {

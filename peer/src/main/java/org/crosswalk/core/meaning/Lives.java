@@ -152,6 +152,10 @@ final class Lives {
                 life.patches = State.plus(life.patches, saidAfterItsDelete(input));
             }
         }
+        if (!state.erasures.isEmpty() && !life.patches.isEmpty()) {
+            life.patches = new ArrayList<>(life.patches);
+            life.patches.replaceAll(patch -> patch.less((column, cell) -> wasDeletedWithAnother(life, column, cell)));
+        }
         Life former = first != null && first.isLive() ? first : null;
         new Seniority(state, rel).order(life, former != null ? former.statements : List.of());
         life.statements = life.statements.size() == 1 ? List.of(life.statements.get(0)) : life.statements;
@@ -168,6 +172,18 @@ final class Lives {
             life.route = life.statements.getFirst().claim().route();
         }
         return life;
+    }
+
+    /** A correction that a delete has hidden here does not come round into the next row under its key. A parent's value does. */
+    private boolean wasDeletedWithAnother(Life life, int column, Cell cell) {
+        return cell.isCorrection()
+                && cell.route().recentSize() == cell.route().size()
+                && state.settled.stream()
+                        .filter(old ->
+                                !life.births.has(old.birth) && cell.age().isAtMost(erasedUntil(old.birth, Erasure.ROW)))
+                        .flatMap(old -> old.statements.stream())
+                        .anyMatch(said -> said.claim().cell(column) instanceof Cell hidden
+                                && hidden.age().equals(cell.age()));
     }
 
     private static Stamps plus(Stamps times, Tau more) {

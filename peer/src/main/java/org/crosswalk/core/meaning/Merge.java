@@ -115,6 +115,9 @@ final class Merge {
         }
         if (cells.size() > 1) {
             dropResultsOfOperands(cells);
+            if (!witnesses.isEmpty() && rel.isReference[column]) {
+                weakenEchoesOfUndone(rel, cells);
+            }
             cells.sort(rel.trust::compareStrength);
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
@@ -159,6 +162,20 @@ final class Merge {
                 .forEach(cell -> cells.add(cell.author().origin() == last ? cell : cell.replaced()));
     }
 
+    /** A reference is sent on even as a copy of a copy. So it would go round a ring for good after its author had undone it. */
+    private static void weakenEchoesOfUndone(Rel rel, List<Cell> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            Cell echo = cells.get(i);
+            if (echo.route().isCopy
+                    && echo.verb() == Cell.Verb.UPDATE
+                    && echo.author().origin() == rel.peer
+                    && cells.stream()
+                            .noneMatch(own -> !own.route().isCopy && own.age().equals(echo.age()))) {
+                cells.set(i, echo.replaced());
+            }
+        }
+    }
+
     /** A computed value never replaces its own operand. */
     private static void dropResultsOfOperands(List<Cell> cells) {
         List<Cell> results = List.of();
@@ -196,7 +213,13 @@ final class Merge {
 
     /** A ghost's correction counts in its row, and its other values in one that was entered here. What it says of an earlier key does not. */
     private static boolean countsLate(Cell said, Image.Piece part, List<Image.Piece> parts, boolean isOwn) {
-        return (part.life().isLive() || !parts.getFirst().life().isLive())
-                && (isOwn || said.isCorrection() || said.isTombstone());
+        boolean isEdit = said.isCorrection() || said.isTombstone();
+        if (part.life().isLive() || !parts.getFirst().life().isLive()) {
+            return isOwn || isEdit;
+        }
+        return isEdit
+                && parts.stream()
+                        .noneMatch(other ->
+                                other.life().isLive() && other.life().births.has(part.life().birth));
     }
 }

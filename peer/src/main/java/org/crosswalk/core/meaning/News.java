@@ -182,8 +182,7 @@ final class News {
                     cell != null;
                     cell = cell.next()) {
                 if (translation.stands(cell, formula)
-                        ? speaker.saidLast(given) || !translation.isClearedSince(formula, cell)
-                        : isReturn && speaker.saidLast(given) && translation.cannotReplace(cell, formula)) {
+                        || (isReturn && speaker.saidLast(given) && translation.cannotReplace(cell, formula))) {
                     standing = standing.isEmpty() ? new LinkedHashMap<>(2) : standing;
                     standing.merge(
                             address,

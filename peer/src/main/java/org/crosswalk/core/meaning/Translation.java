@@ -271,14 +271,4 @@ final class Translation {
     Route extend(Route route, boolean gathers) {
         return gathers || target.combines ? route.aged(!gathers) : route;
     }
-
-    /** Whether a cell that the term reads has been set to NULL here since this value was sent. */
-    boolean isClearedSince(Target.Formula formula, Cell sent) {
-        return formula.reads().stream()
-                .flatMap(spot -> derivation.read(spot).stream())
-                .anyMatch(cell -> cell.kind() == Cell.Kind.NULL
-                        && cell.isCorrection()
-                        && cell.age().isAfter(sent.age())
-                        && cell.route().size() == 1);
-    }
 }
