@@ -232,7 +232,7 @@ final class News {
 
     /**
      * A ghost sends corrections. If it was deleted here, or moved to this row by a correction, it also leaves the values that it gave, but
-     * for those of own rows that are gone.
+     * for echoes, and those of own rows that are gone.
      */
     private boolean isKept(Cell cell, Target.Formula formula) {
         if (cell.isCorrection() || ghost == null) {
@@ -240,6 +240,7 @@ final class News {
         }
 
         return cell.kind() == Cell.Kind.ENTERED
+                && (isReturn || !cell.route().isCopy)
                 && (ghost.isDeleted
                         || target.references.stream()
                                 .anyMatch(
