@@ -41,42 +41,9 @@ class UpgradePointTest {
     }
 
     @Test
-    @ExpectedToFail("what is typed on a picture is on one disk until the repair ends")
-    void anEditOnThePictureOutlastsItsDisk() throws IOException {
-        playOpenCase("2-a-disk-is-lost-during-another-outage");
-    }
-
-    @Test
-    @ExpectedToFail("the picture does not know which value a correction replaces")
-    void aCorrectionOnThePictureEndsWithTheRowWhoseValueItReplaced() throws IOException {
-        playOpenCase("4-a-correction-finds-one-of-two-rows-under-a-shortened-key");
-    }
-
-    @Test
-    @ExpectedToFail("the picture does not know the placeholders that were replaced before it")
-    void anUpsertOnThePictureFindsItsRowByAReplacedPlaceholder() throws IOException {
-        playOpenCase("3-a-replaced-placeholder-still-names-its-row");
-    }
-
-    @Test
-    @ExpectedToFail("a delete on the picture also hides what a mapping gives for that row")
-    void deletingAnOwnIdOnThePictureBringsItsPlaceholderBack() throws IOException {
-        playOpenCase("3-a-delete-that-frees-its-children-leaves-no-placeholder");
-    }
-
-    @Test
-    @ExpectedToFail("a reference is looked up before its own transaction, and so misses a fill in that")
-    void anExamThatWasEnteredWithItsCoursesIdFollowsALaterCorrectionOfThat() throws IOException {
-        playOpenCase("3-a-mistyped-fill-is-corrected-or-undone");
-    }
-
-    @Test
     @ExpectedToFail("the old release has netted the delete and the insert in its log")
     void anUpgradeEndsTheExamThatAResitHadReplaced() throws IOException {
-        playOpenCase("4-a-resit-in-one-transaction-ends-the-old-exam");
-    }
-
-    private void playOpenCase(String name) throws IOException {
-        anUpgradeAtAnyLineChangesNothing(Recording.fileOf(FOLDER.resolve("open"), name));
+        anUpgradeAtAnyLineChangesNothing(
+                Recording.fileOf(FOLDER.resolve("open"), "4-a-resit-in-one-transaction-ends-the-old-exam"));
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -116,6 +117,22 @@ public final class Deposits {
     /** Sends the entries of the transactions that a message names, unless the neighbour has them. Returns whether it may follow. */
     public boolean forward(Neighbour neighbour, long message, List<Tau> named) {
         return forwarding.sendAhead(neighbour, message, named);
+    }
+
+    /** Whether a neighbour can be sent an entry in this turn. */
+    public boolean hasRoomAt(String name) {
+        return named(name).anyMatch(one -> one.isGreeted() && !one.isFormer() && one.room() > 0);
+    }
+
+    /** Has a neighbour keep an own transaction that is yet to be logged. It is not confirmed, and so counts as on one disk. */
+    public void sendUnlogged(String name, Tau stamp, byte[] entry) {
+        named(name)
+                .forEach(keeper ->
+                        DepositSection.FORWARD.sayTo(keeper).tau(stamp).bytes(log.toLeave(stamp, entry)));
+    }
+
+    private Stream<? extends Neighbour> named(String name) {
+        return neighbours.stream().filter(one -> one.name().equals(name));
     }
 
     /** Returns whether messages may follow. A neighbour that recovers first gets the logs that went with its disk. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.crosswalk.core.ciphers.SivCipher;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
@@ -35,6 +36,8 @@ public final class OwnLog implements Entries {
             .maximumWeight(MOST_CACHED_BYTES)
             .weigher((Tau _, byte[] entry) -> BYTES_OF_A_CACHED_ENTRY + entry.length)
             .build();
+
+    private Predicate<Tau> isExpected = _ -> false;
 
     OwnLog(Batch batch, Meta meta, byte[] peerKey) {
         this.batch = batch;
@@ -73,6 +76,15 @@ public final class OwnLog implements Entries {
     /** Whether a seal of this peer's, which names a transaction or the moment before one, names one that the disk does not know. */
     public boolean lacks(Tau seal) {
         return seal.isAfter(batch.tau(LAST_REPAIR)) && !has(seal) && !has(seal.next());
+    }
+
+    /** Tells it of transactions that this disk has, and that are yet to be logged. */
+    public void expect(Predicate<Tau> stamps) {
+        isExpected = stamps;
+    }
+
+    boolean expects(Tau stamp) {
+        return isExpected.test(stamp);
     }
 
     boolean has(Tau stamp) {
@@ -118,8 +130,12 @@ public final class OwnLog implements Entries {
         return entry.isPresent();
     }
 
+    byte[] toLeave(Tau stamp, byte[] entry) {
+        return cipher.encrypt(key(stamp).toBytes(), Compression.compress(entry));
+    }
+
     private byte[] encrypt(Tau stamp, byte[] entry) {
-        byte[] result = cipher.encrypt(key(stamp).toBytes(), Compression.compress(entry));
+        byte[] result = toLeave(stamp, entry);
         encrypted.put(stamp, result);
         return result;
     }

@@ -207,7 +207,7 @@ final class Returns {
     }
 
     private void takeOwn(Neighbour giver, Tau stamp, byte[] encrypted) {
-        if (log.has(stamp)) {
+        if (log.has(stamp) || log.expects(stamp)) {
             return;
         }
         if (log.takeBack(stamp, encrypted)) {

@@ -23,6 +23,7 @@ import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
+import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.history.Chronicle;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.Legacy;
@@ -282,9 +283,8 @@ public final class PeerEngine implements Engine {
         return plan;
     }
 
-    /** Whether a neighbour has given back a transaction that its log lacked. */
-    public boolean hasGotOwnEntry() {
-        return core.delivery.deposits.hasGotOwnEntry();
+    public Deposits deposits() {
+        return core.delivery.deposits;
     }
 
     public boolean isRecovering() {

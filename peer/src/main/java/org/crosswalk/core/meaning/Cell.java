@@ -116,9 +116,11 @@ public record Cell(
     }
 
     Cell seeing(Tau upTo) {
-        return upTo.isAtMost(saw)
-                ? this
-                : new Cell(value, kind, verb, author, age, causes, needs, taint, route, upTo, null);
+        return upTo.isAtMost(saw) ? this : seeingOnly(upTo);
+    }
+
+    Cell seeingOnly(Tau upTo) {
+        return new Cell(value, kind, verb, author, age, causes, needs, taint, route, upTo, null);
     }
 
     Cell before(@Nullable Cell other) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An own edit that knows its row only by a key, or a placeholder only by an old name. It is an item of a hidden table, whose rule
@@ -71,12 +72,15 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** Without a row it stays under its key, where a correction is listed as an orphan. */
     private void passOn(Speaker speaker) {
         Tables then = speaker.tables.before(asOf);
-        List<Value> spelled = spelled(speaker.tables);
+        List<Value> spelled = spelled(speaker);
         List<Image.Piece> parts = body.birth().isNone() ? meant(then, spelled) : List.of();
         Cell[] cells = body.cells().clone();
         for (int c = 0; c < cells.length; c++) {
             if (cells[c] instanceof Cell cell) {
-                cells[c] = cell.with(respelled(speaker.tables, cell.age(), c, cell.value()), cell.kind())
+                Cell respelled = cell.with(respelled(speaker, cell.age(), c, cell.value()), cell.kind());
+                cells[c] = (asOf.isOld() || parts.isEmpty() || cell.kind() == Cell.Kind.NULL
+                                ? respelled
+                                : seeingExactly(respelled, then.row(rel, spelled), c))
                         .seeing(saw(parts, c));
             }
         }
@@ -97,20 +101,17 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
     }
 
-    private List<Value> spelled(Tables tables) {
+    private List<Value> spelled(Speaker speaker) {
         return IntStream.range(0, key.size())
-                .mapToObj(i -> respelled(tables, asOf, rel.key[i], key.get(i)))
+                .mapToObj(i -> respelled(speaker, asOf, rel.key[i], key.get(i)))
                 .toList();
     }
 
     /** The insert of an own row that has a new key. It keeps the birth, and the ages of the values, of the row that the edit before it takes away. */
     private Claim moved(Speaker speaker, Tables then, Cell[] cells) {
-        List<Value> before =
-                List.of(speaker.key.getFirst(), new Value.Int(((Value.Int) speaker.key.getLast()).value() - 1));
-        Image former = speaker.tables.world.state(speaker.rel, before).live(speaker.rel) instanceof Life leaving
-                ? then.row(
-                        rel,
-                        of(speaker.plan, leaving.statements.getFirst().claim()).spelled(speaker.tables))
+        long place = ((Value.Int) speaker.key.getLast()).value();
+        Image former = at(speaker, asOf.clock(), place - 1) instanceof KeyedEdit leaving
+                ? then.row(rel, leaving.spelled(speaker))
                 : null;
         if (former == null || !(former.own() instanceof Image.Piece own)) {
             return body.withCells(cells);
@@ -174,16 +175,38 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     }
 
     /** A reference to a row that has its id only by a binding goes by the placeholder. */
-    private Value respelled(Tables tables, Tau when, int column, Value value) {
+    private Value respelled(Speaker speaker, Tau when, int column, Value value) {
+        Tables tables = speaker.tables;
         Tables then = tables.before(when);
         if (value.isReal()
                 && then.plan.parentWithId(rel, column) instanceof Rel table
-                && then.row(table, List.of(value)) instanceof Image parent
+                && parent(speaker, then, when, table, value) instanceof Image parent
                 && parent.witnesses().stream()
                         .noneMatch(witness -> witness.part().key().getFirst().isReal())) {
             return then.binding.local(parent.parts().getFirst().key().getFirst());
         }
         return named(tables.before(Tau.min(when, UPGRADE)), value);
+    }
+
+    /** The row that had an id before a transaction, or that gets it from one of the fills with which that begins. */
+    private static @Nullable Image parent(Speaker speaker, Tables then, Tau txn, Rel table, Value id) {
+        Image row = then.row(table, List.of(id));
+        for (int place = 0;
+                row == null && at(speaker, txn.clock(), place) instanceof KeyedEdit fill && fill.rel.isBindings;
+                place++) {
+            if (fill.body.cell(Binding.OFFER) instanceof Cell offer
+                    && offer.value().equals(id)) {
+                row = then.row(table, fill.spelled(speaker));
+            }
+        }
+        return row;
+    }
+
+    private static @Nullable KeyedEdit at(Speaker speaker, long clock, long place) {
+        List<Value> item = List.of(new Value.Int(clock), new Value.Int(place));
+        return speaker.tables.world.state(speaker.rel, item).live(speaker.rel) instanceof Life life
+                ? of(speaker.plan, life.statements.getFirst().claim())
+                : null;
     }
 
     /** An old name that leads to a row by its real UNIQUE values, if it has any. */
@@ -226,7 +249,10 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     /** The latest row that its author can have seen, or else the earliest. */
     private List<Image.Piece> meant(Tables then, List<Value> spelled) {
         Image row = then.row(rel, spelled);
-        if (isUpdateOfOwnRow() && row != null && row.own() instanceof Image.Piece own && mayHaveSeen(own)) {
+        if (row != null
+                && row.own() instanceof Image.Piece own
+                && mayHaveSeen(own)
+                && (isUpdateOfOwnRow() || onlyWithdrawsAnId(then, row, own))) {
             return List.of(own);
         }
         List<Image.Piece> meant = row == null
@@ -243,6 +269,26 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         return meant;
     }
 
+    /** So does the delete of an own row that mappings give under a placeholder, unless children have known it by that. A picture lets it go only with those. */
+    private boolean onlyWithdrawsAnId(Tables then, Image row, Image.Piece own) {
+        return kind == State.ERASE
+                && !asOf.isOld()
+                && rel.naming != null
+                && row.parts().stream()
+                        .filter(part -> !part.equals(own))
+                        .allMatch(part -> !part.key().getFirst().isReal() && !hasChildren(then, part.key()));
+    }
+
+    private boolean hasChildren(Tables then, List<Value> placeholder) {
+        return then.plan.rels.stream()
+                .anyMatch(child -> child.table.foreignKeys().stream()
+                        .filter(reference -> reference.parent().equals(rel.table.name())
+                                && reference.columns().size() == 1
+                                && child.mayBeUnknown[reference.columns().getFirst()])
+                        .flatMap(reference -> then.world.find(child.access(reference.columns()), placeholder).stream())
+                        .anyMatch(key -> then.row(child, key) != null));
+    }
+
     private boolean mayHaveSeen(Image.Piece part) {
         return seen.isNone() || part.life().births.get(0).txn().isAtMost(seen);
     }
@@ -251,6 +297,20 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
     private boolean isUpdateOfOwnRow() {
         return !asOf.isOld()
                 && Arrays.stream(body.cells()).anyMatch(cell -> cell != null && cell.verb() == Cell.Verb.UPDATE);
+    }
+
+    /** A picture knows only a time up to which all was seen. A correction goes to the row whose value it has replaced, and so must name that. */
+    private static Cell seeingExactly(Cell typed, @Nullable Image row, int column) {
+        return row == null
+                ? typed
+                : row.cells().get(column).stream()
+                        .filter(cell -> cell.route().size() > 1
+                                || cell.author().origin() != typed.author().origin())
+                        .map(Cell::age)
+                        .filter(typed.saw()::isAtLeast)
+                        .max(Tau::compareTo)
+                        .map(typed::seeingOnly)
+                        .orElse(typed);
     }
 
     /** An old marker names one input of a computed value, and not always the latest. */

@@ -20,16 +20,19 @@ public final class LogWriter {
 
     /** For a log that a repair has yet to read. */
     public static void putIfAbsent(Batch batch, Tau stamp, List<Change> changes, @Nullable Memo memo) {
-        if (has(batch, stamp)) {
-            return;
+        if (!has(batch, stamp)) {
+            batch.put(Space.LOG.key().tau(stamp), entry(batch, stamp, changes, memo));
         }
+    }
+
+    static Encoder entry(Batch batch, Tau stamp, List<Change> changes, @Nullable Memo memo) {
         Encoder entry = new Encoder().tau(Tau.NONE);
         entry.list(changes, change -> change.write(entry, stamp));
         if (memo != null) {
             entry.text(memo.id()).bytes(putAnswer(batch, stamp, memo));
         }
         Signatures.appendTo(entry, memo != null, Signatures.at(stamp.clock(), batch));
-        batch.put(Space.LOG.key().tau(stamp), entry);
+        return entry;
     }
 
     /** Returns the record. An earlier answer to the same id stays. */

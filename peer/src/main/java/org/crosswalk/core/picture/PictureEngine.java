@@ -57,6 +57,7 @@ public final class PictureEngine implements Engine {
     private final PictureSteps steps;
     private final PictureCommits commits;
     private final LaptopLinks laptops;
+    private final TypedCopies copies;
     private final Deque<Submission> submissions = new ArrayDeque<>();
     private @Nullable ChangedRows comparison;
     /** The core has logged all that was typed up to this clock. */
@@ -84,6 +85,7 @@ public final class PictureEngine implements Engine {
         checkUnderNewDefinition();
         steps = new PictureSteps(peer, batch, state);
         commits = new PictureCommits(plan, identity, batch, state);
+        copies = new TypedCopies(plan, batch, core.deposits());
         laptops = new LaptopLinks(state.standsInForLaptops() ? Picture.laptopsOf(plan) : List.of());
     }
 
@@ -122,7 +124,11 @@ public final class PictureEngine implements Engine {
         if (hasServed && state.stage == Stage.REPAIRING) {
             return new Ready(false, List.of(), answers, List.of(), nowMs + PAUSE_MS);
         }
+        if (core.isRecovering()) {
+            copies.sendUpTo(state.clock);
+        }
         Ready ready = core.turn(nowMs, wallMs);
+        hasWorked |= core.isRecovering() && copies.hasMoreToSend(state.clock);
         hasWorked |= advance();
         batch.commit();
         return new Ready(
@@ -186,7 +192,7 @@ public final class PictureEngine implements Engine {
     }
 
     private boolean isFoundToBeOld() {
-        return core.hasGotOwnEntry()
+        return core.deposits().hasGotOwnEntry()
                 || (state.stage != Stage.REPAIRING && core.isRecovering())
                 || (state.source == Source.RESTORED
                         && core.status().links().stream().anyMatch(Status.Link::connected));
@@ -245,6 +251,7 @@ public final class PictureEngine implements Engine {
             laptops.connected(neighbour, connection);
         } else {
             core.connected(neighbour, connection);
+            copies.connected(neighbour);
         }
     }
 

@@ -20,8 +20,6 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.core.store.Batch;
-import org.crosswalk.core.store.Decoder;
-import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
@@ -44,7 +42,7 @@ final class PictureSheet implements VisibleRows {
     }
 
     private final Peer peer;
-    private final Batch batch;
+
     private final PictureRows rows;
     private final Spellings spellings;
     private final PictureDrafts drafts;
@@ -55,7 +53,7 @@ final class PictureSheet implements VisibleRows {
 
     PictureSheet(Peer peer, Batch batch, PictureRows rows) {
         this.peer = peer;
-        this.batch = batch;
+
         this.rows = rows;
         drafts = new PictureDrafts(rows);
         spellings = new Spellings(batch);
@@ -192,7 +190,7 @@ final class PictureSheet implements VisibleRows {
                 Map.of(0, id),
                 draft.row().clock()));
         spellings.noteFill(draft.table, column, id, placeholder);
-        batch.put(PictureSpace.REPLACED.key().value(placeholder), new Encoder().value(id));
+        spellings.noteReplaced(placeholder, id);
         follow(draft, Map.of(column, id));
     }
 
@@ -230,7 +228,7 @@ final class PictureSheet implements VisibleRows {
 
     /** Rows that then share a key merge. */
     private void bind(Value placeholder, Value value) {
-        batch.put(PictureSpace.REPLACED.key().value(placeholder), new Encoder().value(value));
+        spellings.noteReplaced(placeholder, value);
         for (Place place : rows.mentioning(placeholder)) {
             PictureDraft draft = drafts.existing(table(place.table()), place.key());
             PictureRow row = new PictureRow(
@@ -303,18 +301,10 @@ final class PictureSheet implements VisibleRows {
     }
 
     private Map<Integer, Value> resolve(Map<Integer, Value> cells) {
-        return new TreeMap<>(Maps.transformValues(cells, this::resolveOne));
+        return new TreeMap<>(Maps.transformValues(cells, spellings::resolve));
     }
 
     private List<Value> resolve(List<Value> values) {
-        return values.stream().map(this::resolveOne).toList();
-    }
-
-    /** A client may still know a row by the placeholder that it had. */
-    private Value resolveOne(Value value) {
-        return Unknown.canBeBound(value)
-                        && batch.get(PictureSpace.REPLACED.key().value(value)) instanceof byte[] real
-                ? new Decoder(real).value()
-                : value;
+        return values.stream().map(spellings::resolve).toList();
     }
 }

@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
 record Spellings(Batch batch) {
     /** Takes the keys that the supports of a row were given under. */
     void note(Plan plan, Table table, List<Value> row, List<List<Value>> keys) {
+        Value id = row.get(table.key().getFirst());
+        if (id.isReal() && plan.owners.contains(plan.rel(table.name()))) {
+            KeyedEdit.nameOf(plan, table, row).ifPresent(name -> noteReplaced(name, id));
+        }
         for (int place = 0; place < table.key().size(); place++) {
             int column = table.key().get(place);
             List<Value> spelled = column(keys, place);
             if (!Rule.isReference(table, column)
                     && !spelled.contains(row.get(column))
                     && spelled.stream().anyMatch(Unknown::canBeBound)) {
+
                 // Any other name of a row with a code may be that of one child, which can move to another parent.
                 spelled.stream()
                         .filter(Unknown.NAMED::is)
@@ -81,6 +86,15 @@ record Spellings(Batch batch) {
 
     private static List<Value> column(List<List<Value>> keys, int place) {
         return keys.stream().map(key -> key.get(place)).toList();
+    }
+
+    void noteReplaced(Value placeholder, Value by) {
+        batch.put(PictureSpace.REPLACED.key().value(placeholder), new Encoder().value(by));
+    }
+
+    /** A client may still know a row by the placeholder that it had. */
+    Value resolve(Value value) {
+        return Unknown.canBeBound(value) ? get(PictureSpace.REPLACED.key().value(value), value) : value;
     }
 
     void noteFill(Table table, int column, Value id, Value placeholder) {

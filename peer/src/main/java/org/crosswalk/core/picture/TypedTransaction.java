@@ -27,6 +27,10 @@ record TypedTransaction(
         return found.isEmpty() ? null : found.getFirst();
     }
 
+    static boolean exists(long clock, Batch batch) {
+        return batch.get(key(clock)) != null;
+    }
+
     private static Encoder key(long clock) {
         return PictureSpace.TYPED.key().fixed64(clock);
     }

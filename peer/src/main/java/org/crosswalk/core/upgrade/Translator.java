@@ -2,6 +2,7 @@ package org.crosswalk.core.upgrade;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,9 +62,11 @@ final class Translator {
         Tau stamp = origins.stamp(page.stamp());
         PageCells cells = new PageCells(plan, defaults, origins, events, page);
         List<Change> changes = new ArrayList<>();
-        for (int edit = 0; edit < page.writes().size(); edit++) {
-            new WriteTranslator(page, edit, cells, changes).translate();
-        }
+        // A reference looks for its parent among the fills with which its transaction begins.
+        IntStream.range(0, page.writes().size())
+                .boxed()
+                .sorted(Comparator.comparing(edit -> page.writes().get(edit).table() != Write.FILLS))
+                .forEach(edit -> new WriteTranslator(page, edit, cells, changes).translate());
         return new Translated(stamp, changes);
     }
 
