@@ -141,7 +141,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("the parent goes, as if it had never come, and the own row is held")
     void aDeleteFromBeforeTheMappingIsHeldForAnOwnRow() {
         Wiretap net = new Wiretap("", LAW, 1);
         net.insert("office", "student", "ada", "gone", "Law");
@@ -154,6 +153,14 @@ class UnselectedValuesTest {
         assertThat(notesAt("south", net)).hasSize(1);
         assertThat(net.host("south").engine().held(null, 10)).map(Hold::reason).containsExactly("foreign_key");
         assertThat(net.host("south").tables().rows("card")).hasSize(1);
+
+        net.loseDisk("south");
+        assertThat(notesAt("south", net)).hasSize(1);
+        assertThat(net.host("south").tables().rows("card")).hasSize(1);
+
+        net.commit("south", net.delete("south", "card", "ada"));
+        assertThat(notesAt("south", net)).isEmpty();
+        assertThat(net.host("south").engine().held(null, 10)).isEmpty();
     }
 
     @Test

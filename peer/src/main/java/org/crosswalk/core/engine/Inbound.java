@@ -136,8 +136,10 @@ final class Inbound implements Delivery.Taker {
         Arrival.Kind kind =
                 isRecovering ? Arrival.Kind.SUPPLY : cause.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE;
         Arrival arrival = new Arrival(core.gate, core.replay, cause.wave(), kind, Message.via(cause.flags()));
+        KeptParents parents = new KeptParents(core, cause.wave(), kind == Arrival.Kind.REMOTE ? changes : List.of());
         Firing firing =
                 KeptCorrections.during(core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing));
+        KeptCorrections.keep(core, parents.toLog(), arrival, firing);
         arrival.restsOn(rests);
         core.gate.file(arrival, !isRecovering);
         if (isRecovering) {

@@ -45,13 +45,18 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         Firing firing = application.apply(watch);
         List<Change> changes = new ArrayList<>();
         watch.had.forEach((row, statements) -> watch.restore(row, statements, changes));
+        keep(core, changes, arrival, firing);
+        return firing;
+    }
+
+    /** Logs changes that nobody could send again, and applies them as part of a wave. */
+    static void keep(Core core, List<Change> changes, Arrival arrival, Firing firing) {
         if (!changes.isEmpty()) {
             Tau stamp = core.clock.forEdition();
             core.log(stamp, changes, null);
             core.delivery.outboxes.announce(core.delivery.outboxes.newRoot(stamp));
             firing.absorb(core.replay.apply(changes, arrival));
         }
-        return firing;
     }
 
     /** The retractions of those that came by a way which an edition has dropped since. */

@@ -84,7 +84,7 @@ public final class Rel {
     /** In a table without a naming: the UNIQUE rules by which placeholders in two keys are found to be one. */
     final List<Access> sameRows = new ArrayList<>();
 
-    boolean isParent;
+    public boolean isParent;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
     boolean hasOneRowForABirth;
     /** A correction can come back to it, and no foreign key leads to it. */

@@ -107,6 +107,17 @@ public final class Change {
                 .adopted();
     }
 
+    /** In place of the start that this takes back, this peer logs one of its own, and an end that is held with a transaction. */
+    public List<Change> keptUntil(Tau ender, Row item, Claim claim) {
+        int own = claim.hashCode() | 1;
+        return Stream.of(
+                        new Change(0, List.of(), item.key, tau, own, State.START, claim, -1).heldWith(txn),
+                        new Change(0, List.of(), item.key, tau.next(), own, State.END, claim.ended(false), -1)
+                                .heldWith(ender))
+                .map(change -> change.at(item.rel, OWN_RULES, 0).adopted())
+                .toList();
+    }
+
     Change heldWith(Tau other) {
         txn = other;
         return this;
