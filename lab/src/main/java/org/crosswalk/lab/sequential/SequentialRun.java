@@ -3,7 +3,9 @@ package org.crosswalk.lab.sequential;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +47,9 @@ public final class SequentialRun {
     private final Map<String, Tau> silentFrom = new HashMap<>();
 
     private final Map<Voice, Said> said = new HashMap<>();
+
+    /** How often each has started. */
+    private final Multiset<Object> matches = HashMultiset.create();
 
     private final Map<Source, Long> sources = new HashMap<>();
     /** By peer: what the next round will tell it. */
@@ -216,7 +221,9 @@ public final class SequentialRun {
         if (given.isCounted()) {
             Claim claim = given.claim();
             long source = number(new Source(voice.peer, given.peer(), item, claim.withMember(Tau.NONE)));
-            Match match = new Match(voice, given.head(), claim);
+            Object saying = List.of(new Match(voice, given.head(), claim), source);
+            // One that is said again is another match, and its end is not that of the first.
+            Object match = List.of(saying, kind == State.END ? matches.count(saying) : matches.add(saying, 1) + 1);
             tell(given.peer(), new Input(item, tau, source, kind, claim, match, isFromAbroad));
         } else {
             long source = given.source() == KeyedEdit.SOURCE
