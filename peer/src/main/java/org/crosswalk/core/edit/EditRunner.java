@@ -237,7 +237,7 @@ public final class EditRunner {
             Value value = resolve(draft.rel, column, typed);
             boolean isKey = draft.rel.keyPlace[column] >= 0;
             boolean isReference = draft.rel.isReference[column];
-            if (Unknown.BLANK.is(value) || ((isKey || isReference) && value.equals(values[column]))) {
+            if ((Unknown.BLANK.is(value) && !isKey) || ((isKey || isReference) && value.equals(values[column]))) {
                 return;
             }
             values[column] = value;

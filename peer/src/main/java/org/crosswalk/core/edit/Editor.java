@@ -152,7 +152,7 @@ public final class Editor implements VisibleRows {
             return true;
         }
         Image named = shown.row(draft.rel, draft.key());
-        Image row = named == null && (draft.isFilled || !draft.typed.isEmpty()) ? shown.row(draft.rel, spelled) : named;
+        Image row = named == null && !draft.isFilled && !draft.typed.isEmpty() ? shown.row(draft.rel, spelled) : named;
         return row != null && draft.typed.stream().allMatch(column -> mayShow(draft, column, row.values()[column]));
     }
 
