@@ -49,6 +49,9 @@ final class Draft {
 
     /** An edit has named it. */
     boolean isNamed;
+    /** By which key, if it was there. */
+    @Nullable
+    List<Value> namedAs;
 
     /** The action of a foreign key has changed it. */
     boolean isActedOn;

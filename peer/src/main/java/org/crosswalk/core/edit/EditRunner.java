@@ -136,6 +136,7 @@ public final class EditRunner {
         Editor.require(
                 draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
         requireNonNull(draft).isNamed = true;
+        draft.namedAs = key;
         return draft;
     }
 

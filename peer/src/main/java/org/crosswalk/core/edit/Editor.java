@@ -145,6 +145,16 @@ public final class Editor implements VisibleRows {
     }
 
     private boolean isSeen(Draft draft, Tables shown) {
+        // It was named by a replaced placeholder, which the edit has made another row's again.
+        if (draft.namedAs instanceof List<Value> key
+                && draft.base != null
+                && !key.equals(draft.base.at(draft.rel.key))
+                && !key.equals(draft.key())
+                && shown.row(draft.rel, key) instanceof Image other
+                && key.equals(other.at(draft.rel.key))
+                && draft.typed.stream().anyMatch(column -> !mayShow(draft, column, other.values()[column]))) {
+            return false;
+        }
         List<Value> spelled = EditRunner.pick(draft.spelled, draft.rel.key);
         List<Value> item =
                 draft.base == null ? spelled : draft.base.parts().getFirst().key();
