@@ -9,9 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge tracing too. */
 class TracedScenariosTest {
@@ -24,20 +22,18 @@ class TracedScenariosTest {
             "3-a-student-with-an-exam-under-another-spelling-is-not-deleted",
             "3-an-id-in-a-text-column-holds-no-real-id",
             "4-a-filled-id-keeps-a-row-that-moved-to-it",
+            "4-a-late-delete-takes-back-what-a-laptop-was-sent",
             "4-a-self-join-on-a-cycle",
             "5-a-constant-belongs-to-the-cell-that-picked-it",
+            "identity-fuzz-a-section-is-renamed-and-moved",
             "ids-a-laptop-misses-a-recoding",
+            "keys-21-an-older-exam-arrives-under-an-edited-course",
             "operations-a-real-id-comes-and-goes-under-edits");
-
-    private static final String WITH_A_LOOP = "identity-fuzz-a-section-is-renamed-and-moved";
-    private static final String WITH_A_GAP = "keys-21-an-older-exam-arrives-under-an-edited-course";
 
     @TestFactory
     List<DynamicTest> arrivedAndWhyAgreeWithTheTables() throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        for (Path file : files(name -> !name.equals(WITH_A_GAP)
-                && !name.equals(WITH_A_LOOP)
-                && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
+        for (Path file : files(name -> (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
             Scenario scenario = new Scenario(file);
             if (scenario.runsOn(Mode.VIRTUAL_TIME) && scenario.knownGap().isEmpty()) {
                 tests.add(DynamicTest.dynamicTest(
@@ -46,20 +42,6 @@ class TracedScenariosTest {
             }
         }
         return tests;
-    }
-
-    @Test
-    @ExpectedToFail("the speaker that has said a correction again is not found")
-    void aCorrectionIsFollowedAfterItsRowHasChangedItsFirstSupport() throws IOException {
-        assertThat(TracedScenario.faults(new Scenario(files(WITH_A_GAP::equals).getFirst()), 0))
-                .isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail("the trail goes round the cycle until it is cut off")
-    void theMoveOfARenamedParentIsFollowedToItsAuthor() throws IOException {
-        assertThat(TracedScenario.faults(new Scenario(files(WITH_A_LOOP::equals).getFirst()), 0))
-                .isEmpty();
     }
 
     private static List<Path> files(Predicate<String> byName) throws IOException {

@@ -71,6 +71,18 @@ public final class Rewrites {
         }
     }
 
+    /** Whether a wave has rewritten something for a neighbour, which may not show that yet. */
+    public boolean hasAny(Link link, Tau wave) {
+        boolean[] found = {false};
+        batch.scan(prefix(link), prefix(link), (_, record) -> {
+            Decoder in = new Decoder(record);
+            in.number();
+            found[0] = in.tau().equals(wave);
+            return !found[0];
+        });
+        return found[0];
+    }
+
     /** Forgets those that must not be sent any more. */
     void removeIf(Link link, Predicate<Change> isWithdrawn) {
         List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Given;
@@ -52,7 +53,7 @@ public final class PremiseSearch implements Search<Premises> {
     private final Iterator<Key> speakers;
     private final List<Found> exact = new ArrayList<>();
 
-    /** By birth. They count if the witnesses are from further on, where the claims had other names. */
+    /** The first of each birth, since a later one may have been round a cycle. They count if the witnesses are from further on, where the claims had other names. */
     private final Map<Long, Found> alike = new LinkedHashMap<>();
 
     public PremiseSearch(Traced traced, TransactionId transaction, Mapping mapping, List<List<Long>> witnesses) {
@@ -89,7 +90,10 @@ public final class PremiseSearch implements Search<Premises> {
                     exact.add(new Found(speaker.id, change));
                 } else if (mappingOf(change).equals(mapping.name())
                         && missing.stream().anyMatch(other -> other.birth() == witness.birth())) {
-                    alike.putIfAbsent(witness.birth(), new Found(speaker.id, change));
+                    alike.merge(
+                            witness.birth(),
+                            new Found(speaker.id, change),
+                            BinaryOperator.minBy(Comparator.comparing(found -> found.change.tau)));
                 }
             }
         }

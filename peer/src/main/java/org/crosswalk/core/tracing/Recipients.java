@@ -28,7 +28,7 @@ final class Recipients {
     /** The claims that many speakers repeat. One carrier of each will do. */
     private final Set<List<Object>> repeated = new HashSet<>();
 
-    /** A late transaction may only take back what later ones had said. No saying has that, but a notice does while it is stuck. */
+    /** A late transaction may only take back what later ones had said. No saying has that, but a notice does while it is stuck. Nothing is ever stuck for a laptop. */
     Recipients(Traced traced, Tau txn) {
         this.traced = traced;
         this.txn = txn;
@@ -40,6 +40,9 @@ final class Recipients {
                 add(notice.to(), txn);
             }
         }
+        traced.delivery().links.stream()
+                .filter(link -> link.isLaptop && traced.delivery().rewrites.hasAny(link, txn))
+                .forEach(link -> add(link.peer, txn));
     }
 
     void visit(Row speaker) {

@@ -83,7 +83,10 @@ final class ValueSources {
     private Optional<Arrival> arrival(Tau tau, List<Row> items, int column, Tau author, Predicate<Route> isItsRoute) {
         Supplier<Optional<Arrival>> inHand = () -> items.stream()
                 .flatMap(item -> item.events.reversed().stream()
-                        .filter(event -> !event.isAnti() && event.tau.isAtMost(tau) && Authorship.gives(event.kind))
+                        .filter(event -> !event.isAnti()
+                                && traced.visibility().mayShow(event)
+                                && event.tau.isAtMost(tau)
+                                && Authorship.gives(event.kind))
                         .flatMap(event -> Authorship.cells(event.body, column)
                                 .filter(cell ->
                                         Authorship.of(cell, event.body).equals(author) && isItsRoute.test(cell.route()))
