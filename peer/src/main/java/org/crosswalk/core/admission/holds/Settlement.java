@@ -90,7 +90,7 @@ final class Settlement {
             faults = faults.isEmpty() ? finders.apply(FaultFinder.Purpose.HOLD).first(trial.rows()) : faults;
             if (faults.isEmpty()) {
                 while (tried.size() + needless.size() > 1 && liftNeedless()) {}
-                trial.disturbForMatches();
+                trial.disturbance().disturbForMatches();
                 standing.putOffAllBut(mostHolds);
                 isSettled = !standing.isDisturbed();
             } else if (faults.getFirst().isOfFollower()) {
@@ -237,7 +237,10 @@ final class Settlement {
 
     private Footprint footprint(Tau writer, List<Fault> faults) {
         Footprint footprint = new Footprint();
-
+        if (faults.stream().allMatch(Fault::isOfOrder)) {
+            // It is tried again with its origin's first hold.
+            return footprint;
+        }
         Set<Key> gathered = new HashSet<>();
         for (Part part : trial.parts(writer)) {
             part.rows().stream()

@@ -1,7 +1,5 @@
 package org.crosswalk.core.admission.holds;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,12 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.admission.holds.Constraints.Columns;
-import org.crosswalk.core.admission.holds.Constraints.Reference;
-import org.crosswalk.core.admission.holds.Constraints.Rules;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Key;
@@ -35,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that may change in the next step, while writers are uncovered and held by way of trial. It tells the standing holds what is touched. */
 final class Trial {
-    /** Those that one arrival has brought of one writer, and the slots that they disturb if they do not end as they began. */
-    private record Matches(Tau writer, boolean wereHidden, Set<TrialRow> gathered, Set<Long> slots) {}
 
     private final Plan plan;
     private final Batch batch;
@@ -53,12 +45,7 @@ final class Trial {
     /** The values all of whose rows are stale already. */
     private final Set<Value> rebound = new HashSet<>();
 
-    /** Matches that are being hidden or uncovered: by serial and writer, since each part is pending or held as a whole. */
-    private Map<List<Object>, Matches> matches = new LinkedHashMap<>();
-
-    /** By tally: the transactions of those. */
-    private SetMultimap<Long, Tau> counters = HashMultimap.create();
-
+    private Disturbance disturbance;
     private long weight;
 
     Trial(
@@ -77,10 +64,15 @@ final class Trial {
         this.related = related;
 
         this.standing = standing;
+        disturbance = new Disturbance(visibility, constraints, standing);
     }
 
     Collection<TrialRow> rows() {
         return items.values();
+    }
+
+    Disturbance disturbance() {
+        return disturbance;
     }
 
     /** Of its rows. */
@@ -122,7 +114,7 @@ final class Trial {
 
     /** Those of a claim's differences that show and have been tried, in their order. */
     List<Tally.Entry> triedMatches(long tally) {
-        return counters.get(tally).stream()
+        return disturbance.countersOf(tally).stream()
                 .flatMap(txn -> parts(txn).stream())
                 .filter(part -> !visibility.isPending(part.serial()))
                 .flatMap(part -> part.counts().stream()
@@ -138,8 +130,7 @@ final class Trial {
         items = new LinkedHashMap<>();
         weight = 0;
         stale = new LinkedHashSet<>();
-        counters = HashMultimap.create();
-        matches = new LinkedHashMap<>();
+        disturbance = new Disturbance(visibility, constraints, standing);
         partsOf = new HashMap<>();
         rebound.clear();
         related.forget();
@@ -203,52 +194,16 @@ final class Trial {
                 rows.changed(row);
             }
             if (!standing.isEmpty()) {
-                noteMatches(part, count, row, isToBeHidden);
+                disturbance.noteMatches(
+                        part,
+                        count,
+                        related.spellings(row).stream()
+                                .filter(spelling -> items.containsKey(spelling.id))
+                                .map(this::take)
+                                .toList(),
+                        isToBeHidden);
             }
         }
-    }
-
-    private void noteMatches(Part part, Part.Count count, Row row, boolean isToBeHidden) {
-        Tau writer = visibility.writer(part.txn(), count.feed());
-        Matches noted = matches.computeIfAbsent(
-                List.of(part.serial(), writer),
-                _ -> new Matches(
-                        writer,
-                        visibility.isPending(part.serial()) || visibility.isHeld(writer),
-                        new LinkedHashSet<>(),
-                        new LinkedHashSet<>()));
-        for (Row spelling : related.spellings(row)) {
-            if (items.get(spelling.id) instanceof TrialRow item) {
-                item.isGathered = true;
-                noted.gathered.add(item);
-            }
-        }
-        counters.put(count.tally(), part.txn());
-        noted.slots.add(Footprint.slot(row.id));
-        if (standing.mayBeRead(Footprint.matchesSlot(row.id))
-                && visibility.matches().mayTip(count, isToBeHidden)) {
-            noted.slots.add(Footprint.matchesSlot(row.id));
-        }
-    }
-
-    /**
-     * For a trial that has no fault left. Matches that were only tried, and are hidden again, disturb nobody. Else each held exam
-     * would have all others of its course tried again.
-     */
-    void disturbForMatches() {
-        Set<TrialRow> gathered = new LinkedHashSet<>();
-        Set<Long> slots = new LinkedHashSet<>();
-        for (Matches each : matches.values()) {
-            boolean areMoved = each.wereHidden != visibility.isHeld(each.writer);
-            each.gathered.stream().filter(item -> areMoved || item.isChanged()).forEach(gathered::add);
-            each.gathered.removeIf(gathered::contains);
-            if (areMoved) {
-                slots.addAll(each.slots);
-                each.slots.clear();
-            }
-        }
-        gathered.stream().filter(TrialRow::isOnlyGathered).forEach(item -> disturbFor(item, item.before));
-        slots.forEach(standing::disturbReaders);
     }
 
     /** It changes nothing in a row that stands for an id, so all that mention the id stay as they are. */
@@ -289,50 +244,10 @@ final class Trial {
             item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
             if (!standing.isEmpty() && !item.isOnlyGathered()) {
-                disturbFor(item, item.previous());
+                disturbance.disturbFor(item, item.previous());
             }
         }
         return looked;
-    }
-
-    private void disturbFor(TrialRow item, Value @Nullable [] was) {
-        standing.disturbWriters(Footprint.slot(item.row.id));
-        visibility.matches().missingClaims(item.row).forEach(standing::disturbReaders);
-        disturbForGhosts(item.row);
-        Rules rules = constraints.of(item.row.rel);
-        for (Columns columns : rules.all()) {
-            if (columns.differ(was, item.now())) {
-                disturbReaders(columns, was);
-                disturbReaders(columns, item.now());
-            }
-        }
-        for (Reference reference : rules.parents()) {
-            if (reference.child().differ(was, item.now())
-                    && reference.child().of(item.now()) instanceof Value[] parent) {
-                standing.disturbWriters(Footprint.slot(reference.parent(), parent));
-            }
-        }
-    }
-
-    /** A parent that has come and gone in one step may be the one to be kept for a child. */
-    private void disturbForGhosts(Row row) {
-        List<Columns> uniques = constraints.of(row.rel).uniques();
-        for (Life life :
-                uniques.isEmpty() ? List.<Life>of() : visibility.state(row).lives(row.rel)) {
-            if (!life.isLive()) {
-                Value[] values = visibility
-                        .tables()
-                        .ghost(row.rel, new Image.Piece(row.key, life))
-                        .values();
-                uniques.forEach(unique -> disturbReaders(unique, values));
-            }
-        }
-    }
-
-    private void disturbReaders(Columns columns, Value @Nullable [] row) {
-        if (columns.of(row) instanceof Value[] values) {
-            standing.disturbReaders(Footprint.slot(columns, values));
-        }
     }
 
     /** Readers may see a mixture of values that no mapping ever saw, and that the indexes therefore lack. */
