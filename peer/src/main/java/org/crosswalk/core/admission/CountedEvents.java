@@ -79,8 +79,14 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
             return false;
         }
         List<Tally.Entry> entries = new Tally(batch, hidden.tally()).ever().toList();
-if (entries.stream().noneMatch(entry -> visibility.isHeld(visibility.writer(heldWith(row, hidden, entry), hidden.feed())))) { return false; }
-Map<Tau, Long> shown = new HashMap<>(); boolean hasHeld = false; for (Tally.Entry entry : entries) {
+        if (entries.stream()
+                .noneMatch(
+                        entry -> visibility.isHeld(visibility.writer(heldWith(row, hidden, entry), hidden.feed())))) {
+            return false;
+        }
+        Map<Tau, Long> shown = new HashMap<>();
+        boolean hasHeld = false;
+        for (Tally.Entry entry : entries) {
             Tau txn = heldWith(row, hidden, entry);
             long arrived = entry.sum() - pendingMatches(txn, entry, hidden.tally());
             if (visibility.isHeld(visibility.writer(txn, hidden.feed()))) {

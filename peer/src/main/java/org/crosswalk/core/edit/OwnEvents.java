@@ -89,7 +89,8 @@ final class OwnEvents {
                 insert(draft, met.isEmpty() && draft.rel.naming() == null ? hiddenRow(draft.rel, draft.key()) : met);
             } else if (draft.seen == null && draft.base.own() == null) {
                 insert(draft, List.of());
-            } else if (draft.hasTypedAValue()) {
+            } else if (draft.hasTypedAValue() || draft.isHeld) {
+                // An edit of a held row is refused unless it lifts the hold, also one that only repeats its values.
                 update(draft, draft.base, met);
             }
         }
