@@ -46,7 +46,8 @@ record Layout(Table keyed, Table written, List<ParentName> parents, SheetOptions
         List<Integer> key = given.mode() == SheetOptions.Mode.INSERT || covered.containsAll(table.key())
                 ? table.key()
                 : table.uniques().stream()
-                        .filter(covered::containsAll)
+                        .filter(unique -> covered.containsAll(unique)
+                                && unique.stream().noneMatch(table.generators()::containsKey))
                         .findFirst()
                         .orElse(table.key());
         return new Layout(
