@@ -61,7 +61,8 @@ record Site(Path folder, Path launcher) {
                 : Optional.empty();
     }
 
-    private void crosswalk(String... arguments) throws IOException, InterruptedException {
+    /** Returns what the command has printed. */
+    String crosswalk(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(launcher.toString()));
         command.addAll(List.of(arguments));
         Path log = folder.resolve(arguments[0] + ".log");
@@ -72,5 +73,6 @@ record Site(Path folder, Path launcher) {
         if (process.waitFor() != 0) {
             throw new IOException(String.join(" ", command) + " failed:\n" + Files.readString(log));
         }
+        return Files.readString(log);
     }
 }

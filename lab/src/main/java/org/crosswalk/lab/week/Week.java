@@ -60,6 +60,17 @@ record Week(Site site, Registers registers, Report report) {
         return shown;
     }
 
+    void timeTools() throws IOException, InterruptedException {
+        if (registers.plan.surrogate()) {
+            throw new IOException("the tools are timed on the standard week");
+        }
+        long rows = Census.of(registers).rowsAt[Consortium.LARGEST];
+        report.heading("The tools at a campus with " + Report.count(rows) + " rows");
+        try (Peers peers = peers()) {
+            new Tools(site, registers, peers, report).time();
+        }
+    }
+
     void check() throws IOException, InterruptedException {
         report.heading("Checking every row");
         Census census = Census.of(registers);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
         showDefaultValues = true,
         sortOptions = false)
 public final class WeekCommand implements Callable<Integer> {
-    private static final List<String> STEPS = List.of("generate", "up", "load", "run", "check", "usage", "down");
+    private static final List<String> STEPS = List.of("generate", "up", "load", "run", "tools", "check", "usage", "down");
 
     @Option(
             names = "--dir",
@@ -37,7 +37,7 @@ public final class WeekCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "STEP",
             defaultValue = "generate,up,load,run,check,down",
-            description = "Any of generate, up, load, run, check, usage and down. They are done in that order.")
+            description = "Any of generate, up, load, run, tools, check, usage and down. They are done in that order.")
     private List<String> steps;
 
     @Option(names = "--peers", paramLabel = "N", description = "Peers to generate, from 12 to 3,000.")
@@ -116,6 +116,9 @@ public final class WeekCommand implements Callable<Integer> {
                 week.load(loadTransaction);
             }
             Latencies shown = steps.contains("run") ? week.run(options) : null;
+            if (steps.contains("tools")) {
+                week.timeTools();
+            }
             if (steps.contains("check")) {
                 week.check();
             }

@@ -1,0 +1,35 @@
+package org.crosswalk.lab.week;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Times named jobs, each of which may be run several times. */
+final class Stopwatch {
+    interface Job<T> {
+        T run() throws IOException, InterruptedException;
+    }
+
+    private final Map<String, List<Double>> seconds = new LinkedHashMap<>();
+
+    <T> T time(String name, Job<T> job) throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        T result = job.run();
+        seconds.computeIfAbsent(name, _ -> new ArrayList<>()).add(Report.secondsSince(start));
+        return result;
+    }
+
+    /** Prints each one's median and range. */
+    void report(Report report) {
+        seconds.forEach((name, times) -> {
+            times.sort(null);
+            report.figure(
+                    name,
+                    String.format(
+                            Locale.ROOT, "%7.3f s (%.3f to %.3f)", times.get(times.size() / 2), times.getFirst(), times.getLast()));
+        });
+    }
+}
