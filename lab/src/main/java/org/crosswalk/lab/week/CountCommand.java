@@ -63,7 +63,8 @@ public final class CountCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        Registers registers = Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate));
+        Registers registers =
+                Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, folder);
         Network network = NetworkReader.read(folder);
         Bench bench = new Bench(network, new byte[32]);

@@ -29,7 +29,11 @@ final class Stopwatch {
             report.figure(
                     name,
                     String.format(
-                            Locale.ROOT, "%7.3f s (%.3f to %.3f)", times.get(times.size() / 2), times.getFirst(), times.getLast()));
+                            Locale.ROOT,
+                            "%7.3f s (%.3f to %.3f)",
+                            times.get(times.size() / 2),
+                            times.getFirst(),
+                            times.getLast()));
         });
     }
 }

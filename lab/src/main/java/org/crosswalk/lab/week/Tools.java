@@ -74,7 +74,8 @@ final class Tools {
         query("console: a page's row numbers", "SELECT count(*) FROM exam WHERE (student, course) <= ('T', '')");
         query(
                 "console: filter, no match",
-                page.formatted("unaccent(student) ILIKE '%zz%' ESCAPE '!' OR unaccent(course) ILIKE '%zz%' ESCAPE '!'"));
+                page.formatted(
+                        "unaccent(student) ILIKE '%zz%' ESCAPE '!' OR unaccent(course) ILIKE '%zz%' ESCAPE '!'"));
         watch.time("console: conflicts in all exams", () -> {
             JsonNode found = client.get("/v1/conflicts?table=exam");
             while (found.hasNonNull("next")) {
@@ -85,14 +86,22 @@ final class Tools {
     }
 
     private void read() throws IOException, InterruptedException {
-        String transcript = sql("sql: a transcript", Readers.transcript(rows.campus().family(), visitor));
-        expect("lines of the transcript", transcript.lines().count(), 1 + visitor.liveGrades().size());
+        String transcript =
+                sql("sql: a transcript", Readers.transcript(rows.campus().family(), visitor));
+        expect(
+                "lines of the transcript",
+                transcript.lines().count(),
+                1 + visitor.liveGrades().size());
         String sums = sql(
                 "sql: join and sum all exams",
                 "SELECT count(*), sum(credits * grade) FROM exam JOIN course ON code = exam.course");
-        expect("exams in the sum", Long.parseLong(sums.lines().toList().getLast().replaceAll(",.*", "")), exams);
+        expect(
+                "exams in the sum",
+                Long.parseLong(sums.lines().toList().getLast().replaceAll(",.*", "")),
+                exams);
         Map<String, Object> key = visitorsExam();
-        String why = command("why", "why", peer, "exam", "student=" + key.get("student"), "course=" + key.get("course"));
+        String why =
+                command("why", "why", peer, "exam", "student=" + key.get("student"), "course=" + key.get("course"));
         if (!why.contains(visitor.home().name() + ":")) {
             report.fault("why does not lead to " + visitor.home().name() + ":\n" + why);
         }
@@ -126,15 +135,24 @@ final class Tools {
         sql("sql: insert a row", "INSERT INTO course VALUES ('" + COURSE + "', 'An imported sheet', 5)");
         command("import of " + size, "import", peer, "exam", sheet.toString());
         command("  and wait for all registries", "wait", "--timeout", Integer.toString(SETTLE_SECONDS));
-        expect("imported exams", client.query(List.of("SELECT count(*) FROM exam" + imported)).at("/0/rows/0/0").asLong(), numbers.size());
+        expect(
+                "imported exams",
+                client.query(List.of("SELECT count(*) FROM exam" + imported))
+                        .at("/0/rows/0/0")
+                        .asLong(),
+                numbers.size());
         List<Edit> regrades = numbers.stream()
                 .limit(100)
                 .map(number -> Edit.update("exam", Map.of("student", number, "course", COURSE), "grade", 85))
                 .toList();
-        String id = client.commit(Peers.JSON.writeValueAsBytes(Map.of("edits", regrades))).path("transaction").asText();
+        String id = client.commit(Peers.JSON.writeValueAsBytes(Map.of("edits", regrades)))
+                .path("transaction")
+                .asText();
         site.settle(SETTLE_SECONDS);
         command("arrived, for " + regrades.size() + " grades", "arrived", id);
-        sql("sql: delete " + size, "DELETE FROM exam" + imported + "; DELETE FROM course WHERE code = '" + COURSE + "'");
+        sql(
+                "sql: delete " + size,
+                "DELETE FROM exam" + imported + "; DELETE FROM course WHERE code = '" + COURSE + "'");
         site.settle(SETTLE_SECONDS);
     }
 
@@ -144,7 +162,8 @@ final class Tools {
         String table = "distinction_" + Files.size(schema);
         Files.writeString(
                 schema,
-                "CREATE TABLE " + table + " (student VARCHAR(12), course VARCHAR(12), PRIMARY KEY (student, course));\n",
+                "CREATE TABLE " + table
+                        + " (student VARCHAR(12), course VARCHAR(12), PRIMARY KEY (student, course));\n",
                 StandardOpenOption.APPEND);
         command("apply: a new table", "apply");
         Path mapping = Files.writeString(

@@ -23,7 +23,8 @@ import picocli.CommandLine.Spec;
         showDefaultValues = true,
         sortOptions = false)
 public final class WeekCommand implements Callable<Integer> {
-    private static final List<String> STEPS = List.of("generate", "up", "load", "run", "tools", "check", "usage", "down");
+    private static final List<String> STEPS =
+            List.of("generate", "up", "load", "run", "tools", "check", "usage", "down");
 
     @Option(
             names = "--dir",
@@ -138,7 +139,7 @@ public final class WeekCommand implements Callable<Integer> {
             throw new IOException(
                     site.folder() + " already holds a network: remove it, or reuse it with --steps up,run,check,down");
         }
-        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort, surrogate));
+        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort, surrogate).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, site.network());
         RegistersFile.write(registers, site.model());
         if (!steps.contains("up")) {
@@ -151,8 +152,6 @@ public final class WeekCommand implements Callable<Integer> {
 
     private void validate() {
         require(STEPS.containsAll(steps), "--steps takes only " + String.join(", ", STEPS));
-        require(peers >= 12 && peers <= 3000, "--peers must be from 12 to 3000");
-        require(!surrogate || (peers >= 14 && peers % 2 == 0), "--surrogate needs an even number of peers, 14 or more");
         require(firstPort > 0 && firstPort + 2 * peers <= 65_536, "--port leaves no room for two ports for each peer");
         require(options.rate > 0 && options.seconds > 0, "--rate and --seconds must be positive");
         require(loadTransaction > 0 && loadTransaction <= 99_000, "--load-transaction must be from 1 to 99000");
