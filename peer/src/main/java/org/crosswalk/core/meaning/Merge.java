@@ -119,8 +119,22 @@ final class Merge {
                 weakenEchoesOfUndone(rel, cells);
             }
             cells.sort(rel.trust::compareStrength);
+            if (filler != null && cells.getFirst().value().isReal() && followsAValue(filler, witnesses, column)) {
+                cells.remove(filler);
+            }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /**
+     * Whether a reference had a value before some support left it out. Nobody has then seen its placeholder, which would only
+     * be bound to that value. Each such binding wakes all the rows that refer to the value.
+     */
+    private static boolean followsAValue(Cell filler, List<Image.Witness> witnesses, int column) {
+        return Unknown.SHARED.is(filler.value())
+                && witnesses.stream()
+                        .anyMatch(witness -> witness.claim().cell(column) != null
+                                && witness.claim().support().age().isAtMost(filler.age()));
     }
 
     /** A mark of an inserted value's own age stands in its place: a reference whose parent has a new id, or a value that an undo restores. */
