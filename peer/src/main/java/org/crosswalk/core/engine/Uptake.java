@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,14 +60,23 @@ final class Uptake {
 
     /** Before anybody reads: new indexes list the old rows, and no checkpoint has folded events as an earlier edition did. */
     void prepare() {
+        // These come last, since they change, and no row can leave the heap until they are written.
+        List<Key> archived = new ArrayList<>();
         for (Rel rel : taken == null ? List.<Rel>of() : plan.rels.subList(0, before.rels.size())) {
             if (concern.rereads()
                     || (taken != null
                             && rel.indexes().size()
                                     > taken.indexes().get(rel.index).size())) {
-                forEachRow(rel, core.rows::review);
+                forEachRow(rel, row -> {
+                    if (row.hasArchive()) {
+                        archived.add(row.id);
+                    } else {
+                        core.rows.review(row);
+                    }
+                });
             }
         }
+        archived.forEach(id -> core.rows.review(core.rows.get(id)));
     }
 
     void finish() {
@@ -111,6 +121,7 @@ final class Uptake {
 
     private void launch(List<Link> retired, List<Change> withoutAWay) {
         core.isFollowingEdition = true;
+        core.rows.flush();
         concern.withdrawn()
                 .forEach((peer, mappings) -> core.delivery.withdrawals.note(core.delivery.link(peer), mappings));
         Map<Set<Integer>, List<Key>> speakers = speakersByAwaitedOrigins();
@@ -160,13 +171,23 @@ final class Uptake {
         if (!retractions.isEmpty()) {
             core.apply(retractions, Set.of(), wave, 0, root);
         }
-        Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
         int flags = concern.drops() ? Message.DROPS : 0;
+        Firing firing = step(List.of(), wave, flags);
+        for (List<Key> some : Lists.partition(speakers, core.limits.cachedRows())) {
+            firing.absorb(step(some, wave, flags));
+            core.rows.flush();
+        }
+        core.jobs.fire(firing, root, flags, wave, 0);
+        core.delivery.outboxes.announce(root);
+    }
+
+    /** Runs the mappings within this peer, and returns the work for those that lead to others. */
+    private Firing step(List<Key> speakers, Tau wave, int flags) {
+        Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
         Firing firing =
                 KeptCorrections.during(core, flags, arrival, filing -> core.replay.step(speakers, from(), filing));
         core.gate.file(arrival, true);
-        core.jobs.fire(firing, root, flags, wave, 0);
-        core.delivery.outboxes.announce(root);
+        return firing;
     }
 
     /** Whoever has met a table that it did not know has done so after the edition that it had. */
@@ -184,10 +205,12 @@ final class Uptake {
         return retractions.stream().map(Change::adopted).toList();
     }
 
+    /** The visitor must keep no row. */
     private void forEachRow(Rel rel, Consumer<Row> visitor) {
         List<Row> page = core.rows.page(rel, null, ROWS_OF_A_PAGE);
         while (!page.isEmpty()) {
             page.forEach(visitor);
+            core.rows.trim();
             page = core.rows.page(rel, page.getLast().id, ROWS_OF_A_PAGE);
         }
     }

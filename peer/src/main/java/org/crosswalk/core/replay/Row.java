@@ -195,6 +195,10 @@ public final class Row {
         isFolded = false;
     }
 
+    public boolean hasArchive() {
+        return segments > 0;
+    }
+
     /** Ends a round of an application. */
     Review review() {
         List<State> had = new ArrayList<>(2);
