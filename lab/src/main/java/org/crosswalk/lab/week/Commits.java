@@ -28,15 +28,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Posts transactions to one peer. It sends one again, under its id, while the peer is away or asks for patience. */
+/** Posts transactions and queries to one peer. It sends a transaction again, under its id, while the peer is away or asks for patience. */
 final class Commits {
     @SuppressWarnings("ArrayRecordComponent")
     private record Call(
             String path,
             byte[] body,
             long startNanos,
+            Duration patience,
             CompletableFuture<JsonNode> answer,
             @Nullable Consumer<String> onRefusal) {}
+
+    /** The peer gave no answer, or said that it cannot serve yet. */
+    static final class AbsentException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        AbsentException(String message) {
+            super(message);
+        }
+    }
 
     private static final int CONNECTIONS = 64;
     private static final int LONGEST_ANSWER_BYTES = 1 << 20;
@@ -78,7 +88,7 @@ final class Commits {
 
     /** With an {@code onRefusal}, a 409 is told to it and is not final: the transaction is sent again for some minutes. */
     CompletableFuture<Transaction.Answer> post(byte[] body, @Nullable Consumer<String> onRefusal) {
-        return call("/v1/transactions", body, onRefusal)
+        return call("/v1/transactions", body, PATIENCE, onRefusal)
                 .thenApply(json -> new Transaction.Answer(
                         json.path("transaction").asText(), json.path("stamp").asText()));
     }
@@ -90,15 +100,22 @@ final class Commits {
         }
         byte[] body =
                 json(Map.of("sql", lookups.stream().map(lookup -> lookup.sql).toList()));
-        return call("/v1/query", body, null).thenAccept(json -> {
+        return call("/v1/query", body, PATIENCE, null).thenAccept(json -> {
             for (int index = 0; index < lookups.size(); index++) {
                 lookups.get(index).take(json.path("results").path(index));
             }
         });
     }
 
-    private CompletableFuture<JsonNode> call(String path, byte[] body, @Nullable Consumer<String> onRefusal) {
-        Call call = new Call(path, body, System.nanoTime(), new CompletableFuture<>(), onRefusal);
+    /** Asks once, and gives the statement's rows. */
+    CompletableFuture<JsonNode> query(String sql) {
+        return call("/v1/query", json(Map.of("sql", List.of(sql))), Duration.ZERO, null)
+                .thenApply(json -> json.at("/results/0/rows"));
+    }
+
+    private CompletableFuture<JsonNode> call(
+            String path, byte[] body, Duration patience, @Nullable Consumer<String> onRefusal) {
+        Call call = new Call(path, body, System.nanoTime(), patience, new CompletableFuture<>(), onRefusal);
         attempt(call);
         return call.answer();
     }
@@ -131,15 +148,15 @@ final class Commits {
     }
 
     private void retry(Call call, String why) {
-        if (System.nanoTime() - call.startNanos() > PATIENCE.toNanos() || loops.isShuttingDown()) {
-            fail(call, why);
+        if (System.nanoTime() - call.startNanos() > call.patience().toNanos() || loops.isShuttingDown()) {
+            call.answer().completeExceptionally(new AbsentException(peer + " does not serve: " + why));
         } else {
             var _ = loops.schedule(() -> attempt(call), Peers.RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
     private void fail(Call call, String why) {
-        call.answer().completeExceptionally(new IOException(peer + " did not take a transaction: " + why));
+        call.answer().completeExceptionally(new IOException(peer + " refused " + call.path() + ": " + why));
     }
 
     private final class Answers extends SimpleChannelInboundHandler<FullHttpResponse> {

@@ -35,6 +35,7 @@ final class Peers implements Tables, AutoCloseable {
     private final List<PeerClient> clients = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<Commits> commits = new ArrayList<>();
+    private final List<Commits> readers = new ArrayList<>();
 
     Peers(Consortium consortium, Path folder) throws IOException {
         Network network = NetworkReader.read(folder);
@@ -43,6 +44,7 @@ final class Peers implements Tables, AutoCloseable {
             clients.add(PeerClient.of(folder, peer));
             endpoints.add(Endpoint.of(folder, peer));
             commits.add(new Commits(campus.name(), endpoints.getLast(), loops));
+            readers.add(new Commits(campus.name(), endpoints.getLast(), loops));
         }
     }
 
@@ -64,6 +66,11 @@ final class Peers implements Tables, AutoCloseable {
 
     Commits commits(Campus campus) {
         return commits.get(campus.index());
+    }
+
+    /** It has connections of its own, so that no query waits here behind transactions. */
+    Commits reader(Campus campus) {
+        return readers.get(campus.index());
     }
 
     /** Each peer's count of its work, if all are ready, idle and connected, with no backlog. Otherwise it is empty. */

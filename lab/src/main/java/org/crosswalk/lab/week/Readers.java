@@ -3,24 +3,24 @@ package org.crosswalk.lab.week;
 import static org.crosswalk.lab.week.Family.Trait.COURSE_IDS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.crosswalk.host.client.ApiException;
 
 /** Asks every peer for one student's transcript each second, whether or not it has answered the last time. */
 final class Readers {
     /** @param absent whether the peer gave no answer, or said that it cannot serve yet */
     private record Failure(Campus campus, boolean absent, String message) {}
 
-    private static final Duration LIMIT = Duration.ofSeconds(60);
+    private static final int LIMIT_SECONDS = 60;
 
     private final Peers peers;
     private final Consortium consortium;
@@ -59,21 +59,22 @@ final class Readers {
         }
     }
 
-    private void ask(Campus campus, Student student, long dueNanos) {
+    private void ask(Campus campus, Student student, long dueNanos) throws InterruptedException {
         try {
-            boolean empty = peers.at(campus.index())
-                    .withTimeout(LIMIT)
-                    .query(List.of(transcript(campus.family(), student)))
-                    .at("/0/rows")
+            boolean empty = peers.reader(campus)
+                    .query(transcript(campus.family(), student))
+                    .get(LIMIT_SECONDS, TimeUnit.SECONDS)
                     .isEmpty();
             if (empty) {
                 fail(new Failure(campus, false, "the transcript of " + Rows.number(student.id) + " is empty"));
             } else {
                 succeed(System.nanoTime() - dueNanos);
             }
-        } catch (IOException problem) {
-            boolean absent = !(problem instanceof ApiException refusal) || refusal.status() == 503;
+        } catch (ExecutionException problem) {
+            boolean absent = problem.getCause() instanceof Commits.AbsentException;
             fail(new Failure(campus, absent, String.valueOf(problem.getMessage())));
+        } catch (TimeoutException _) {
+            fail(new Failure(campus, true, "no answer within " + LIMIT_SECONDS + " s"));
         }
     }
 
