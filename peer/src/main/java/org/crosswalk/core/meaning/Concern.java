@@ -166,9 +166,12 @@ public final class Concern {
                 table.uniques(),
                 table.foreignKeys(),
                 IntStream.range(0, table.columns().size())
-                        .filter(c ->
-                                atlas.mayBeUnknown(target.table, c) || atlas.isCopiedWithinItsPeer(target.table, c))
+                        .filter(c -> atlas.mayBeUnknown(target.table, c))
                         .boxed()
+                        .toList(),
+                target.atom.terms().stream()
+                        .map(term -> rule.isInvented(term.value())
+                                && atlas.isCopiedWithinItsPeer(target.table, term.column()))
                         .toList(),
                 atlas.recursion.deduces(target.id),
                 atlas.recursion.paces(target.id),
