@@ -1,5 +1,6 @@
 package org.crosswalk.host.sql.translate;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.crosswalk.host.sql.syntax.StatementException;
 import org.crosswalk.host.sql.syntax.Syntax;
 import org.crosswalk.model.value.Like;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates conditions. A placeholder equals itself and differs from all else, as SQLite's blobs do. Every other test
@@ -20,6 +22,9 @@ import org.crosswalk.model.value.Value;
  */
 record Conditions(Expressions expressions, boolean filtering) {
     /** Matching takes the product of two lengths, and the time limit cannot interrupt it. */
+    /** Of an expression that is written out several times, to spare a call. */
+    private static final int MAX_REPEATED_CHARS = 250;
+
     private static final int MAX_PATTERN_CHARS = 1000;
 
     private static final Set<String> EQUALITIES = Set.of("=", "==", "<>", "!=", "IS", "IS NOT");
@@ -164,17 +169,21 @@ record Conditions(Expressions expressions, boolean filtering) {
             }
             return new Value.Bool(matcher.matches(text, pattern));
         });
-        if (matcher.ignoresCase()
-                || sides.getFirst().form() != Term.Form.COLUMN
-                || !(sides.getLast().constant() instanceof Value.Text(String pattern))) {
-            return Term.condition(matches.sql(), sides);
+        String lacks = sides.getLast().constant() instanceof Value.Text(String pattern)
+                ? lacks(sides.getFirst(), matcher.longestWord(pattern), matcher.ignoresCase())
+                : null;
+        return Term.condition(lacks == null ? matches.sql() : "iif(" + lacks + ", 0, " + matches.sql() + ")", sides);
+    }
+
+    /** Most rows lack a pattern's longest word, which SQLite sees several times as fast. It knows the case of ASCII only. */
+    private static @Nullable String lacks(Term text, String word, boolean ignoresCase) {
+        String quoted = Term.of(new Value.Text(word)).sql();
+        if (!ignoresCase) {
+            return text.form() == Term.Form.COLUMN ? "instr(" + text.orNull().sql() + ", " + quoted + ") = 0" : null;
         }
-        // Most rows lack the pattern's longest word, which SQLite sees several times as fast.
-        String word = Term.of(new Value.Text(matcher.longestWord(pattern))).sql();
-        return Term.condition(
-                "CASE instr(" + sides.getFirst().orNull().sql() + ", " + word + ") WHEN 0 THEN 0 ELSE " + matches.sql()
-                        + " END",
-                sides);
+        return text.peek().length() <= MAX_REPEATED_CHARS && CharMatcher.ascii().matchesAllOf(word)
+                ? "instr(lower(" + text.sql() + "), lower(" + quoted + ")) = 0 AND " + text.isAscii()
+                : null;
     }
 
     private Conditions exact() {

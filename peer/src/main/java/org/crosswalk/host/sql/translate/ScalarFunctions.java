@@ -69,7 +69,7 @@ record ScalarFunctions(Program program) {
             case "substr/2", "substr/3", "substring/2", "substring/3" ->
                 operator(Operator.SUBSTR, SqlType.TEXT, withFirst(arguments, text(arguments.getFirst())));
             case "replace/3" -> program.strict(name, SqlType.TEXT, texts(arguments), ScalarFunctions::replace);
-            case "unaccent/1" -> program.strict(name, SqlType.TEXT, texts(arguments), ScalarFunctions::unaccent);
+            case "unaccent/1" -> unaccent(text(arguments.getFirst()));
             case "abs/1" -> operator(Operator.ABS, number(arguments.getFirst()).type(), numbers(arguments));
             case "mod/2" -> binary("%", arguments.getFirst(), arguments.getLast());
             case "round/1", "round/2" -> round(numbers(arguments));
@@ -152,7 +152,15 @@ record ScalarFunctions(Program program) {
     }
 
     /** Marks are taken out first too, since Java takes quadratic time to sort a long run of them. */
-    private static Value unaccent(Value[] text) {
+    /** Most texts have no accent, which SQLite sees several times as fast. */
+    private Term unaccent(Term text) {
+        Term bare = program.strict("unaccent", SqlType.TEXT, List.of(text), ScalarFunctions::withoutAccents);
+        return text.form() != Term.Form.COLUMN
+                ? bare
+                : Term.open("iif(" + text.isAscii() + ", " + text.sql() + ", " + bare.sql() + ")", SqlType.TEXT);
+    }
+
+    private static Value withoutAccents(Value[] text) {
         String bare = ACCENTS.matcher(Values.plain(text[0])).replaceAll("");
         String apart =
                 ACCENTS.matcher(Normalizer.normalize(bare, Normalizer.Form.NFD)).replaceAll("");

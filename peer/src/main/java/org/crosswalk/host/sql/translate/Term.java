@@ -90,6 +90,11 @@ record Term(String sql, SqlType type, Form form, @Nullable Value constant, List<
         return mayBePlaceholder() ? known("nullif(min(" + sql() + ", x''), x'')", type) : this;
     }
 
+    /** A test that this text has neither a NUL nor a letter outside ASCII. It is not true of a placeholder. */
+    String isAscii() {
+        return "typeof(" + sql() + ") = 'text' AND length(" + sql() + ") = octet_length(" + sql() + ")";
+    }
+
     /** For ORDER BY and GROUP BY, where SQLite would take a whole number for the position of a column. */
     String asKey() {
         // Its parser makes such a number of a test like 7 IS NULL.
