@@ -57,8 +57,8 @@ final class Tools {
                 read();
                 copy();
                 edit();
-                apply();
             }
+            apply();
         } finally {
             watch.report(report);
         }
