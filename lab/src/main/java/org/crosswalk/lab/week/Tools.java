@@ -20,7 +20,7 @@ import org.crosswalk.host.client.PeerClient;
  */
 final class Tools {
     private static final int ROUNDS = 3;
-    private static final int MOST_IMPORTED_ROWS = 100_000;
+    private static final int MOST_IMPORTED_ROWS = 20_000;
     private static final int SETTLE_SECONDS = 3600;
     /** The imported exams are in a course of their own. */
     private static final String COURSE = "IMPORTED";

@@ -172,10 +172,11 @@ final class Uptake {
             core.apply(retractions, Set.of(), wave, 0, root);
         }
         int flags = concern.drops() ? Message.DROPS : 0;
-        Firing firing = step(List.of(), wave, flags);
-        for (List<Key> some : Lists.partition(speakers, core.limits.cachedRows())) {
-            firing.absorb(step(some, wave, flags));
+        List<List<Key>> pages = Lists.partition(speakers, core.limits.cachedRows());
+        Firing firing = step(pages.isEmpty() ? List.of() : pages.getFirst(), wave, flags);
+        for (int page = 1; page < pages.size(); page++) {
             core.rows.flush();
+            firing.absorb(step(pages.get(page), wave, flags));
         }
         core.jobs.fire(firing, root, flags, wave, 0);
         core.delivery.outboxes.announce(root);

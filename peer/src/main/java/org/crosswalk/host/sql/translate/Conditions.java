@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param filtering whether false and NULL have the same effect here, as at the top of a WHERE
  */
 record Conditions(Expressions expressions, boolean filtering) {
-    /** Matching takes the product of two lengths, and the time limit cannot interrupt it. */
     /** Of an expression that is written out several times, to spare a call. */
     private static final int MAX_REPEATED_CHARS = 250;
 
+    /** Matching takes the product of two lengths, and the time limit cannot interrupt it. */
     private static final int MAX_PATTERN_CHARS = 1000;
 
     private static final Set<String> EQUALITIES = Set.of("=", "==", "<>", "!=", "IS", "IS NOT");

@@ -151,7 +151,6 @@ record ScalarFunctions(Program program) {
         });
     }
 
-    /** Marks are taken out first too, since Java takes quadratic time to sort a long run of them. */
     /** Most texts have no accent, which SQLite sees several times as fast. */
     private Term unaccent(Term text) {
         Term bare = program.strict("unaccent", SqlType.TEXT, List.of(text), ScalarFunctions::withoutAccents);
@@ -160,6 +159,7 @@ record ScalarFunctions(Program program) {
                 : Term.open("iif(" + text.isAscii() + ", " + text.sql() + ", " + bare.sql() + ")", SqlType.TEXT);
     }
 
+    /** Marks are taken out first too, since Java takes quadratic time to sort a long run of them. */
     private static Value withoutAccents(Value[] text) {
         String bare = ACCENTS.matcher(Values.plain(text[0])).replaceAll("");
         String apart =
