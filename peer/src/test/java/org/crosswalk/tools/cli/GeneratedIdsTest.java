@@ -147,7 +147,8 @@ class GeneratedIdsTest extends WithNumberedRows {
     @Test
     void aSheetGetsTheIdsThatItLacks() throws IOException {
         Path students = Files.writeString(scratch.resolve("students.csv"), "Token\n\nName;Token\nAda;\nBo;\n");
-        assertThat(registry.failure("import", "campus", "student", students, "--upsert"))
+        Path keyless = Files.writeString(scratch.resolve("keyless.csv"), "student,grade\n1,6\n");
+        assertThat(registry.failure("import", "campus", "exam", keyless, "--upsert"))
                 .contains("header lacks \"id\"");
         registry.ok("import", "campus", "student", students);
         String ada = registry.rows("campus", "SELECT id FROM student WHERE name = 'Ada'")
