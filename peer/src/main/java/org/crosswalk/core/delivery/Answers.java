@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
@@ -24,6 +25,7 @@ final class Answers {
     private static final int LONG_ANSWER_BYTES = 200;
     private static final int NOTICE_BYTES = 20;
 
+    private final Plan plan;
     private final int self;
     private final boolean isLaptop;
     private final Meta meta;
@@ -41,7 +43,7 @@ final class Answers {
     private long longAnswersDueMs;
 
     Answers(
-            int self,
+            Plan plan,
             boolean isLaptop,
             Batch batch,
             Meta meta,
@@ -49,7 +51,8 @@ final class Answers {
             Pages pages,
             Trees trees,
             Sealer sealer) {
-        this.self = self;
+        this.plan = plan;
+        self = plan.self;
         this.isLaptop = isLaptop;
         this.meta = meta;
         this.links = links;
@@ -105,7 +108,13 @@ final class Answers {
     }
 
     private Encoder describe(Entry entry, long token, Encoder out) {
-        Notice.write(pages.listener, self, entry.link.peer, token, Tau.NONE, Message.decode(trees.body(entry)), out);
+        Message message = Message.decode(trees.body(entry));
+        if (message.is(Message.SWEEP) && sealer.hasLoggedBetween(markBefore(message.wave()), message.wave())) {
+            // Only its answer says how far those have got that the neighbour had from an earlier life.
+            Notice.writeAnything(plan, entry.link.peer, token, out);
+        } else {
+            Notice.write(pages.listener, self, entry.link.peer, token, Tau.NONE, message, out);
+        }
         return out;
     }
 
@@ -217,8 +226,12 @@ final class Answers {
         if (!wave.isRepair() || notices.length == 0) {
             return notices;
         }
-        return Notice.after(
-                pages.isStuck(wave) ? Notice.markOf(pages.notices(wave)) : pages.mark(wave.origin()), notices);
+        return Notice.after(markBefore(wave), notices);
+    }
+
+    /** How far the earlier lives of a repair's origin had sealed. */
+    private Tau markBefore(Tau repair) {
+        return pages.isStuck(repair) ? Notice.markOf(pages.notices(repair)) : pages.mark(repair.origin());
     }
 
     /** The repair has done what the waves of earlier lives had left stuck. */

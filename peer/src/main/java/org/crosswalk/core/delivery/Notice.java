@@ -1,9 +1,12 @@
 package org.crosswalk.core.delivery;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.replay.Change;
@@ -45,6 +48,8 @@ public record Notice(
      * @param repeated if a child only repeats an earlier update of its parent, the age of that. Else none
      */
     public record Effect(int kind, Route route, Tau repeated) {
+        public static final int ANYTHING = -3;
+
         public Effect(int kind, Route route) {
             this(kind, route, Tau.NONE);
         }
@@ -129,6 +134,20 @@ public record Notice(
         if (!notices.isEmpty() || message.is(Message.REPAIR)) {
             all.fixed64(token).bytes(NoticeGroup.write(from, to, insert, notices));
         }
+    }
+
+    /** Says that any change of this peer's mappings to a neighbour may be stuck. */
+    static void writeAnything(Plan plan, int to, long token, Encoder all) {
+        List<Effect> anything = List.of(new Effect(Effect.ANYTHING, Route.EMPTY));
+        List<Notice> notices = IntStream.range(0, plan.mappings.size())
+                .filter(number -> plan.peer(plan.mappings.get(number).source()) == plan.self
+                        && plan.peer(plan.mappings.get(number).target()) == to)
+                .mapToObj(plan::heads)
+                .flatMap(Arrays::stream)
+                .map(head -> new Notice(
+                        plan.self, to, Tau.NONE, head.id, 0, Tau.NONE, 0, false, 0, Set.of(), anything, null, false))
+                .toList();
+        all.fixed64(token).bytes(NoticeGroup.write(plan.self, to, Tau.NONE, notices));
     }
 
     public static List<Notice> read(byte[] bytes) {

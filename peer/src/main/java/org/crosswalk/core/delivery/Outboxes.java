@@ -78,7 +78,7 @@ public final class Outboxes {
         trees = new Trees(batch, links, clockMs);
         order = new QueueOrder(plan, batch, pages);
         sealer = new Sealer(self, isLaptop, batch, meta, links, pages, deposits);
-        answers = new Answers(self, isLaptop, batch, meta, links, pages, trees, sealer);
+        answers = new Answers(plan, isLaptop, batch, meta, links, pages, trees, sealer);
         repetitions = new Repetitions(trees, answers::review);
         trees.load(entry -> setOpen(entry, true));
     }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +65,12 @@ final class Sealer {
     /** Whether the roots of this origin's waves are here. */
     boolean hasRootsOf(int peer) {
         return origins.containsKey(peer);
+    }
+
+    boolean hasLoggedBetween(Tau after, Tau before) {
+        List<Tau> first = new ArrayList<>(1);
+        deposits.log().scan(after, (stamp, _) -> !first.add(stamp));
+        return first.stream().anyMatch(stamp -> stamp.isBefore(before) && !stamp.isOld());
     }
 
     boolean hasUnanswered(Link laptop) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.admission.reach;
 
+import org.crosswalk.core.delivery.Notice;
+
 /** What a change does to a table, as a number. The negative ones are about its rows, and the others about one column. */
 public final class Effect {
     /** A row comes. */
@@ -7,7 +9,7 @@ public final class Effect {
     /** A row goes. */
     public static final int ENDS = -2;
     /** Any rows of its subject come or go. */
-    public static final int ANYTHING = -3;
+    public static final int ANYTHING = Notice.Effect.ANYTHING;
     /** A parent is stated once more, beside one of its children. */
     public static final int REPEATS = -4;
 
