@@ -1,19 +1,25 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Campuses resolve placeholders under the live load, each as fast as it answers. */
+/** Campuses resolve placeholders under the live load, at a steady rate or each as fast as it answers. */
 final class Resolution implements Trouble {
     private final Stage stage;
     private final long wantedCells;
+    /** Of all campuses together, or 0 for no limit. */
+    private final int cellsInASecond;
+
     private final Lane lane = new Lane();
     private final List<Thread> clerks = new ArrayList<>();
     private long cells;
     private long collisions;
     private long startNanos;
 
-    Resolution(Stage stage, long wantedCells) {
+    Resolution(Stage stage, long wantedCells, int cellsInASecond) {
+        this.cellsInASecond = cellsInASecond;
         this.stage = stage;
         this.wantedCells = wantedCells;
     }
@@ -25,10 +31,19 @@ final class Resolution implements Trouble {
                     new Numbering(new Rows(stage.registers(), campus), wantedCells - cells, stage.random());
             cells += numbering.cells;
             collisions += numbering.collisions;
-            clerks.add(Thread.ofVirtual()
-                    .unstarted(() -> numbering.transactions.forEach(transaction -> stage.sender()
-                            .send(transaction, System.nanoTime(), lane)
-                            .join())));
+            clerks.add(Thread.ofVirtual().unstarted(() -> send(numbering.transactions)));
+        }
+    }
+
+    /** At a steady rate, each campus spreads its transactions over the whole time. */
+    private void send(List<Transaction> transactions) {
+        double allNanos = cellsInASecond == 0 ? 0 : 1e9 * cells / cellsInASecond;
+        for (int index = 0; index < transactions.size(); index++) {
+            long dueNanos = startNanos + (long) (allNanos * index / transactions.size());
+            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(dueNanos - System.nanoTime()));
+            stage.sender()
+                    .send(transactions.get(index), System.nanoTime(), lane)
+                    .join();
         }
     }
 

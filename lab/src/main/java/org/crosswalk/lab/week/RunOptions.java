@@ -51,6 +51,12 @@ final class RunOptions {
     long resolvedCells;
 
     @Option(
+            names = "--resolve-rate",
+            paramLabel = "N",
+            description = "Cells to resolve in a second. With 0, each campus goes as fast as it answers.")
+    int resolveRate;
+
+    @Option(
             names = "--audit",
             description = "Record every step and some reads, and check that none is split or breaks a constraint.")
     boolean audit;
@@ -62,7 +68,7 @@ final class RunOptions {
     List<Trouble> troubles(Trouble.Stage stage) throws IOException, InterruptedException {
         List<Trouble> troubles = new ArrayList<>();
         if (resolvedCells > 0) {
-            troubles.add(new Resolution(stage, resolvedCells));
+            troubles.add(new Resolution(stage, resolvedCells, resolveRate));
         }
         if (laptopEdits > 0) {
             troubles.add(new LaptopReturn(stage, laptopEdits, laptopTransaction));

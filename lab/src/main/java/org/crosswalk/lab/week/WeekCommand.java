@@ -154,6 +154,7 @@ public final class WeekCommand implements Callable<Integer> {
         require(STEPS.containsAll(steps), "--steps takes only " + String.join(", ", STEPS));
         require(firstPort > 0 && firstPort + 2 * peers <= 65_536, "--port leaves no room for two ports for each peer");
         require(options.rate > 0 && options.seconds > 0, "--rate and --seconds must be positive");
+        require(options.resolveRate >= 0, "--resolve-rate cannot be negative");
         require(loadTransaction > 0 && loadTransaction <= 99_000, "--load-transaction must be from 1 to 99000");
         require(
                 options.laptopTransaction > 0 && options.laptopTransaction <= 100_000,
