@@ -6,31 +6,57 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file that is written in whole blocks, past the page cache where its file system allows that. Linux throttles what it writes back
- * from the cache, and a commit would queue there behind the table files of all peers.
+ * A file that is written in whole blocks, from its start on, and past the page cache where its file system allows that. Linux throttles
+ * what it writes back from the cache, and a commit would queue there behind the table files of all peers.
+ *
+ * <p>Without a journal, ext4 also writes a file's new time through that throttle at each {@code fdatasync}. Blocks that were overwritten in
+ * place need only the flush of the disk's cache, which ends every sync there. So they get the sync of the folder, which has not changed.
  */
 final class Blocks implements AutoCloseable {
     static final int BYTES = 4096;
 
-    private final Path path;
-    private FileChannel file;
-    private boolean isProven;
+    private final FileChannel file;
+    private final FileChannel forOverwrites;
+    private long size;
+    private long syncedSize;
 
     Blocks(Path path) throws IOException {
-        this.path = path;
+        Path folder = path.toAbsolutePath().resolveSibling("");
+        FileChannel direct = openDirectly(path, folder);
+        file = direct != null ? direct : FileChannel.open(path, CREATE, WRITE);
+        forOverwrites = direct != null && isExt4WithoutJournal(folder) ? FileChannel.open(folder) : file;
+    }
+
+    private static @Nullable FileChannel openDirectly(Path path, Path folder) {
         try {
             // The JDK exports the option, but javac warns of each mention, and that cannot be turned off.
             Object direct = Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            file = FileChannel.open(path, CREATE, WRITE, (OpenOption) direct);
+            return BYTES % Files.getFileStore(folder).getBlockSize() == 0
+                    ? FileChannel.open(path, CREATE, WRITE, (OpenOption) direct)
+                    : null;
         } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-            file = FileChannel.open(path, CREATE, WRITE);
-            isProven = true;
+            return null;
+        }
+    }
+
+    private static boolean isExt4WithoutJournal(Path folder) {
+        try {
+            FileStore disk = Files.getFileStore(folder);
+            Path device = Path.of(disk.name()).toRealPath().getFileName();
+            return disk.type().equals("ext4")
+                    && Files.readString(Path.of("/sys/fs/ext4/" + device, "journal_task"))
+                            .startsWith("<none>");
+        } catch (IOException _) {
+            return false;
         }
     }
 
@@ -45,29 +71,21 @@ final class Blocks implements AutoCloseable {
 
     /** Writes the buffer's first so many bytes. */
     void write(ByteBuffer buffer, int bytes, long at) throws IOException {
-        try {
-            for (ByteBuffer left = buffer.slice(0, bytes); left.hasRemaining(); ) {
-                file.write(left, at + left.position());
-            }
-            isProven = true;
-        } catch (IOException e) {
-            if (isProven) {
-                throw e;
-            }
-            // A file system with larger blocks refuses only the first write.
-            file.close();
-            file = FileChannel.open(path, WRITE);
-            isProven = true;
-            write(buffer, bytes, at);
+        size = Math.max(size, at + bytes);
+        for (ByteBuffer left = buffer.slice(0, bytes); left.hasRemaining(); ) {
+            file.write(left, at + left.position());
         }
     }
 
     void sync() throws IOException {
-        file.force(false);
+        (size == syncedSize ? forOverwrites : file).force(false);
+        syncedSize = size;
     }
 
     @Override
     public void close() throws IOException {
-        file.close();
+        try (file) {
+            forOverwrites.close();
+        }
     }
 }

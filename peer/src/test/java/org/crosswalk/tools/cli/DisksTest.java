@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What befalls north's disk, on real processes. North and south exchange students, and keep their exams to themselves. */
 @Timeout(300)
@@ -55,10 +57,12 @@ class DisksTest {
         }
     }
 
-    @Test
-    void aPowerCutLosesNothingAcknowledged() throws Exception {
-        disk = LoopDisk.mount(folder.resolve("image"), north);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPowerCutLosesNothingAcknowledged(boolean hasJournal) throws Exception {
+        disk = LoopDisk.mount(folder.resolve("image"), north, hasJournal);
         site.up("north");
+        long flushes = disk.flushes();
         PeerClient client = site.client("north");
         AtomicInteger acknowledged = new AtomicInteger();
         Thread clerk = Thread.ofPlatform().start(() -> {
@@ -74,6 +78,9 @@ class DisksTest {
         await("there is something to lose", () -> acknowledged.get() > 500 && site.students("north") > 0);
         site.kill("north");
         clerk.join();
+        assertThat(disk.flushes() - flushes)
+                .as("two for each commit")
+                .isGreaterThanOrEqualTo(acknowledged.get() / 5 * 2L);
         Path unsynced = Files.writeString(north.resolve("unsynced"), "this shows that the cut is real");
         disk.cutPower();
         assertThat(unsynced).doesNotExist();

@@ -16,8 +16,22 @@ public record LoopDisk(Path image, Path folder) {
     private static final String OPTIONS = "loop,commit=3600";
 
     public static LoopDisk mount(Path image, Path folder) throws IOException, InterruptedException {
+        return mount(image, folder, true);
+    }
+
+    static LoopDisk mount(Path image, Path folder, boolean hasJournal) throws IOException, InterruptedException {
         assumeTrue(
-                succeeds("mkfs.ext4", "-q", "-m", 0, "-b", 4096, image, "64M")
+                succeeds(
+                                "mkfs.ext4",
+                                "-q",
+                                "-m",
+                                0,
+                                "-b",
+                                4096,
+                                "-O",
+                                hasJournal ? "has_journal" : "^has_journal",
+                                image,
+                                "64M")
                         && succeeds("mount", "-o", OPTIONS, image, Files.createDirectories(folder)),
                 "mounting a file system needs root on Linux");
         return new LoopDisk(image, folder);
@@ -28,7 +42,17 @@ public record LoopDisk(Path image, Path folder) {
         Path survivor = Files.copy(image, image.resolveSibling("survivor"));
         unmount();
         Files.move(survivor, image, StandardCopyOption.REPLACE_EXISTING);
+        // As at a boot. It fails to say that it has mended something.
+        var _ = succeeds("e2fsck", "-y", image);
         system("mount", "-o", OPTIONS, image, folder);
+    }
+
+    /** How often the device has been told to flush its cache. */
+    long flushes() throws IOException {
+        Path device = Path.of(Files.getFileStore(folder).name()).getFileName();
+        return Long.parseLong(Files.readString(Path.of("/sys/block/" + device, "stat"))
+                .strip()
+                .split(" +", -1)[15]);
     }
 
     public void fillUpTo(long freeBytes) throws IOException, InterruptedException {
