@@ -21,7 +21,6 @@ import org.crosswalk.host.credentials.PrivateFiles;
 record Background(Path folder, String name) {
     private static final String PID = ".pid";
     private static final String OWN_ERROR = "crosswalk: ";
-    private static final int TRIES_TO_LOWER = 20;
 
     /** A session of its own keeps the terminal's signals from a peer. macOS has only nohup. */
     private static final String DETACH = Files.exists(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup";
@@ -73,19 +72,6 @@ record Background(Path folder, String name) {
             throw e;
         }
         return process;
-    }
-
-    /** Linux may share the cores among sessions first, and then heeds only a session's own niceness. It takes ten changes a second. */
-    static void lowerSession(Process process, int niceness) throws InterruptedException {
-        Path group = Path.of("/proc", Long.toString(process.pid()), "autogroup");
-        for (int tries = 0; niceness > 0 && tries < TRIES_TO_LOWER && Files.isWritable(group); tries++) {
-            try {
-                Files.writeString(group, Integer.toString(niceness));
-                return;
-            } catch (IOException _) {
-                Thread.sleep(100);
-            }
-        }
     }
 
     /** The process that the file names, but only if it is this peer: after a crash, its id may have gone to a stranger. */

@@ -24,6 +24,7 @@ public final class Service implements AutoCloseable {
     private final Applied applied;
     private final String name;
     private final Path data;
+    private final @Nullable Standing standing = Shares.isThisInACrowd() ? new Standing() : null;
 
     private Network network;
     private RunningPeer peer;
@@ -49,7 +50,10 @@ public final class Service implements AutoCloseable {
         Editions editions = inForce.editions();
         network = editions.last().equals(launch.sources()) ? editions.network(launch.network()) : editions.network();
         seen = inForce.version();
-        WarmUp.run();
+        if (standing != null) {
+            standing.adjust(0);
+            WarmUp.run();
+        }
         peer = RunningPeer.start(folder, network, name, data);
         Bundle.noteRunningHere(folder, name);
         applied.report(name, seen, "");
@@ -62,6 +66,9 @@ public final class Service implements AutoCloseable {
             follow();
             endUpgrade();
             heap.shrinkIfSlack();
+            if (standing != null) {
+                standing.adjust(peer.turnsNs());
+            }
         }
         synchronized (this) {
             return isClosed;

@@ -1,5 +1,6 @@
 package org.crosswalk.host.process;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,13 +28,19 @@ final class Shares {
     /** Rows leave the engine's cache before a young heap of this size is full, and so are never copied. */
     private static final List<String> HEAP_IN_A_CROWD = List.of("-Xms64m", "-Xmn24m");
 
+    /** In its first minute a hub would otherwise compile for longer than it works. */
+    private static final List<String> LESS_INLINING =
+            List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
     private static final List<String> HEAP_OF_A_HUB = List.of("-Xms256m", "-Xmn128m");
 
     /** With more, the optimising compiler takes cores that the other peers need, for longer than a peak lasts. */
     private static final int MOST_PEERS_A_CORE_TO_OPTIMISE = 4;
 
-    /** So many peers are a crowd, and have one hub. The optimising compiler pays there even on a crowded machine. */
-    private static final int PEERS_FOR_A_HUB = 50;
+    private static final int PEERS_OF_A_CROWD = 50;
+
+    /** A crowd has a hub for so many peers. The optimising compiler pays there even on a crowded machine. */
+    private static final int PEERS_FOR_A_HUB = 100;
 
     /** It gives a hub, and a client on the same machine, three times the share of another peer. */
     private static final int NICENESS_IN_A_CROWD = 5;
@@ -50,15 +57,20 @@ final class Shares {
                 .toList();
     }
 
+    /** Whether this process is a peer that has been started as one of a crowd. */
+    static boolean isThisInACrowd() {
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().containsAll(WarmUp.OPTIONS);
+    }
+
     private boolean isCrowd() {
-        return busiestFirst.size() >= PEERS_FOR_A_HUB;
+        return busiestFirst.size() >= PEERS_OF_A_CROWD;
     }
 
     private boolean isHub(String peer) {
-        return busiestFirst.indexOf(peer) < busiestFirst.size() / PEERS_FOR_A_HUB;
+        return isCrowd() && busiestFirst.indexOf(peer) < Math.ceilDiv(busiestFirst.size(), PEERS_FOR_A_HUB);
     }
 
-    /** Most transactions pass a hub, and it has only one thread for them. */
+    /** Most transactions pass a hub, and it has only one thread for them. This counts where {@link Standing} does not. */
     int niceness(String peer) {
         return isCrowd() && !isHub(peer) ? NICENESS_IN_A_CROWD : 0;
     }
@@ -73,6 +85,7 @@ final class Shares {
         if (isCrowd() && Files.exists(HUGE_PAGES)) {
             options.add("-XX:+UseTransparentHugePages");
         }
+        options.addAll(isHub(peer) ? LESS_INLINING : List.of());
         options.addAll(shared);
         if (isCrowd() && shared.stream().noneMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|RAM).*"))) {
             options.addAll(isHub(peer) ? HEAP_OF_A_HUB : HEAP_IN_A_CROWD);

@@ -114,7 +114,6 @@ public final class Starter {
         long logged = peer.logSize();
         Process process = peer.start(networkFolder, jvmOptions, niceness);
         if (awaitAnswer(peer, client, process::isAlive)) {
-            Background.lowerSession(process, niceness);
             return new Result.Started();
         }
         Files.deleteIfExists(peer.pidFile());

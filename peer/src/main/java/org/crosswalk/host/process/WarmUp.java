@@ -45,7 +45,7 @@ final class WarmUp {
         return Path.of(cache + ".classes");
     }
 
-    /** It does nothing unless this JVM has a cache, and has been given the {@link #OPTIONS}. */
+    /** For a JVM that has been given the {@link #OPTIONS}. Without a cache it does nothing. */
     static void run() throws IOException, InterruptedException {
         List<String> options = ManagementFactory.getRuntimeMXBean().getInputArguments();
         String cache = options.stream()
@@ -53,7 +53,7 @@ final class WarmUp {
                 .map(option -> option.substring(ClassCache.OPTION.length()))
                 .findFirst()
                 .orElse(null);
-        if (cache == null || !options.containsAll(OPTIONS) || !Files.exists(listOf(cache))) {
+        if (cache == null || !Files.exists(listOf(cache))) {
             return;
         }
         NativeLibraries.load();
