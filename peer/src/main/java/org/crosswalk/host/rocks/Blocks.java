@@ -48,7 +48,7 @@ final class Blocks implements AutoCloseable {
         }
     }
 
-    private static boolean isExt4WithoutJournal(Path folder) {
+    static boolean isExt4WithoutJournal(Path folder) {
         try {
             FileStore disk = Files.getFileStore(folder);
             Path device = Path.of(disk.name()).toRealPath().getFileName();

@@ -143,7 +143,8 @@ class BatchLogTest {
                 .map(event -> event.getString("path"))
                 .filter(path -> path != null && path.startsWith(folder.toString()))
                 .toList();
-        if (!synced.equals(List.of(segments().getLast().toString(), mark.toString()))) {
+        Path flushesMark = Blocks.isExt4WithoutJournal(folder) ? folder : mark;
+        if (!synced.equals(List.of(segments().getLast().toString(), flushesMark.toString()))) {
             Files.write(mark, before);
         }
         RocksStoreTest.flipByte(segments().getLast(), 30);

@@ -11,7 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
 /** A real ext4 file system in a file, which can be filled and can lose its power. Without root on Linux, the test is skipped. */
-public record LoopDisk(Path image, Path folder) {
+public record LoopDisk(Path image, Path folder, String options) {
     /** With no timer to commit the journal, nothing reaches the image unless it is synced. */
     private static final String OPTIONS = "loop,commit=3600";
 
@@ -20,6 +20,7 @@ public record LoopDisk(Path image, Path folder) {
     }
 
     static LoopDisk mount(Path image, Path folder, boolean hasJournal) throws IOException, InterruptedException {
+        String options = hasJournal ? OPTIONS : "loop";
         assumeTrue(
                 succeeds(
                                 "mkfs.ext4",
@@ -32,9 +33,9 @@ public record LoopDisk(Path image, Path folder) {
                                 hasJournal ? "has_journal" : "^has_journal",
                                 image,
                                 "64M")
-                        && succeeds("mount", "-o", OPTIONS, image, Files.createDirectories(folder)),
+                        && succeeds("mount", "-o", options, image, Files.createDirectories(folder)),
                 "mounting a file system needs root on Linux");
-        return new LoopDisk(image, folder);
+        return new LoopDisk(image, folder, options);
     }
 
     /** Keeps what had reached the device, and drops the rest. No process may be using the disk. */
@@ -44,7 +45,7 @@ public record LoopDisk(Path image, Path folder) {
         Files.move(survivor, image, StandardCopyOption.REPLACE_EXISTING);
         // As at a boot. It fails to say that it has mended something.
         var _ = succeeds("e2fsck", "-y", image);
-        system("mount", "-o", OPTIONS, image, folder);
+        system("mount", "-o", options, image, folder);
     }
 
     /** How often the device has been told to flush its cache. */
