@@ -45,7 +45,7 @@ final class Arrivals implements AutoCloseable {
     }
 
     /** Opens the stream where the last arrival has left it, if the peer still has that place. */
-    void resume() throws SQLException, IOException {
+    void resume() throws SQLException, IOException, InterruptedException {
         for (String place : session.texts("SELECT event FROM crosswalk.state")) {
             try {
                 stream = new PeerChanges(remote.client(), installation, place);
@@ -55,6 +55,9 @@ final class Arrivals implements AutoCloseable {
             } catch (ApiException e) {
                 if (e.status() != 410) {
                     throw e;
+                }
+                if (!PeerChanges.isAfter(remote.client().lastEventId(), place)) {
+                    new PeerLosses(remote.client()).requireNeighbour();
                 }
             }
         }
@@ -108,7 +111,7 @@ final class Arrivals implements AutoCloseable {
     }
 
     /** What other clients have entered at the peer is in PostgreSQL from now on, and so it outlasts the peer's disk too. */
-    private void keepEntriesOfThePeer(List<PeerChanges.Step> steps) throws SQLException {
+    private void keepEntriesOfThePeer(List<PeerChanges.Step> steps) throws SQLException, IOException {
         Set<String> known = steps.isEmpty() ? Set.of() : Set.copyOf(outbox.transactionsOfThisRound());
         String origin = remote.peer().name() + ":";
         List<RowChange> entered = new ArrayList<>();
@@ -120,7 +123,7 @@ final class Arrivals implements AutoCloseable {
                 last = names.getLast();
             }
         }
-        if (last != null) {
+        if (last != null && new PeerLosses(remote.client()).isKnown(last)) {
             outbox.markSent(UUID.randomUUID(), RowChange.net(entered).values(), last);
         }
     }

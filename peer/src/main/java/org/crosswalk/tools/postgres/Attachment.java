@@ -107,7 +107,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
         RateLimiter chores = RateLimiter.create(CHORES_A_SECOND);
         try (Arrivals arrivals = new Arrivals(database, outbox, toPeer, toDatabase, reporter)) {
             arrivals.resume();
-            sender.findLost();
+            new PeerLosses(remote.client()).makeGood(outbox);
             for (boolean wasEqual = false; ; ) {
                 Instant start = Instant.now();
                 Stopwatch round = Stopwatch.createStarted();

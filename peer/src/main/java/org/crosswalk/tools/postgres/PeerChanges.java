@@ -61,7 +61,7 @@ final class PeerChanges implements AutoCloseable {
     List<Step> read() throws IOException, InterruptedException {
         String head = client.lastEventId();
         List<Step> steps = new ArrayList<>();
-        while (!place.equals(head) && !isPast(head)) {
+        while (!place.equals(head) && !isAfter(place, head)) {
             Event event = events.poll(SILENCE.toSeconds(), TimeUnit.SECONDS);
             if (event == null) {
                 throw new IOException("the peer's stream of changes is silent");
@@ -76,8 +76,8 @@ final class PeerChanges implements AutoCloseable {
         return steps;
     }
 
-    /** An id is a series and a step, and the stream names only the last of several empty steps. */
-    private boolean isPast(String id) {
+    /** An id is a series and a step. Those of different series have no order. */
+    static boolean isAfter(String place, String id) {
         int dash = id.indexOf('-') + 1;
         return place.regionMatches(0, id, 0, dash)
                 && Long.parseLong(place.substring(dash)) > Long.parseLong(id.substring(dash));

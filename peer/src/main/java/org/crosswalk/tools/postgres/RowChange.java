@@ -74,7 +74,8 @@ record RowChange(
 
     /** Whether it gives a placeholder an id. */
     boolean isFill() {
-        return before != null && Iterables.any(before, Value.Placeholder.class::isInstance);
+        return before != null
+                && Iterables.any(SharedTable.pick(before, changedColumns()), Value.Placeholder.class::isInstance);
     }
 
     boolean isEmpty() {
