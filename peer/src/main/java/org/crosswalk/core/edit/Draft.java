@@ -76,6 +76,13 @@ final class Draft {
         return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());
     }
 
+    /** The value that its author has read in a column, if another shows by now. Otherwise null. */
+    @Nullable
+    Value outdated(int column) {
+        Value read = seen == null ? Value.NULL : seen.get(column);
+        return base == null || base.values()[column].equals(read) ? null : read;
+    }
+
     boolean hasTyped(int[] columns) {
         for (int column : columns) {
             if (typed.get(column)) {

@@ -171,6 +171,7 @@ public final class Editor implements VisibleRows {
         Value typed = draft.values[column];
         boolean isReplaced = draft.base != null && shown.equals(draft.base.values()[column]);
         return shown.equals(typed)
+                || draft.outdated(column) != null
                 || typed instanceof Value.Placeholder
                 || (!isReplaced && (!typed.isReal() || draft.rel.mayBeUnknown[column] || plan.hasLocalMappings));
     }

@@ -178,10 +178,8 @@ final class OwnEvents {
 
     /** An author who has read another value than shows now replaces only the one that was read. */
     private Tau sawInUpdate(Draft draft, Image base, List<Image> met, int column) {
-        Value shownValue = base.values()[column];
-        Value seen = draft.seen == null ? Value.NULL : draft.seen.getOrDefault(column, shownValue);
         Tau winner = base.winner(column).age();
-        if (!seen.equals(shownValue)) {
+        if (draft.outdated(column) instanceof Value seen) {
             return saw(base.cells().get(column).stream()
                     .filter(cell -> cell.value().equals(seen) && cell.age().isBefore(winner))
                     .toList());
@@ -206,7 +204,7 @@ final class OwnEvents {
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
-                saw = draft.base == null
+                saw = draft.base == null || draft.outdated(c) != null
                         ? saw
                         : Tau.max(saw, saw(draft.base.cells().get(c)));
                 cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
