@@ -251,11 +251,10 @@ public record Claim(
                         && Arrays.equals(cells, c.cells));
     }
 
-    /** A withheld claim is known by this in later transactions too, in which it would no longer be {@link #LOOKED_UP}. */
     @Override
     public int hashCode() {
         return ((Arrays.hashCode(cells) * 31 + Objects.hashCode(support)) * 31 + homes.hashCode()) * 31
-                + Long.hashCode(birth.hash() + member.hash() + latest.hash() + (flags & ~LOOKED_UP));
+                + Long.hashCode(birth.hash() + member.hash() + latest.hash() + flags);
     }
 
     @Override

@@ -130,8 +130,23 @@ final class Restraint {
         return said.withholding(mapping, fingerprint(speaker.wanted(said)));
     }
 
+    /** It must be the same in later transactions, in which a withheld binding would no longer be {@link Claim#LOOKED_UP}. */
     private static int fingerprint(Said said) {
-        return said.claims().hashCode() | 1;
+        return said.claims().stream().map(Restraint::asLater).toList().hashCode() | 1;
+    }
+
+    private static Given asLater(Given given) {
+        Claim claim = given.claim();
+        return claim.canBeHeld()
+                ? given
+                : new Given(
+                        given.peer(),
+                        given.head(),
+                        given.row(),
+                        given.subject(),
+                        given.line(),
+                        given.source(),
+                        Claim.patch(claim.birth(), 0, claim.cells()));
     }
 
     private static boolean bindsAlike(Given one, Given other) {

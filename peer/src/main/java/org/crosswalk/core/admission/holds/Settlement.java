@@ -205,10 +205,16 @@ final class Settlement {
         Map<Tau, Footprint> causesOfFirst = new HashMap<>();
         tried.forEach((writer, faults) -> {
             // The hold that it followed may have been lifted since.
-            if (faults.getFirst().isOfFollower() && kept.get(writer) instanceof Fault now && !now.isOfFollower()) {
+            if ((faults.getFirst().isOfFollower() || faults.getFirst().isOfOrder())
+                    && kept.get(writer) instanceof Fault now
+                    && !now.isOfFollower()) {
                 faults.addFirst(now);
             }
-            Footprint footprint = footprint(writer, faults);
+            boolean isBehind = writer.isAfter(firstHeld.getOrDefault(writer.origin(), Tau.NEVER));
+            // One that is only behind another is tried again with that.
+            Footprint footprint = isBehind && faults.stream().allMatch(Fault::isOfOrder) && needless.isEmpty()
+                    ? new Footprint()
+                    : footprint(writer, faults);
             // Under strict_order, a later one that was held sooner may be what keeps back the first one's correction.
             if (firstHeld.get(writer.origin()) instanceof Tau first
                     && !faults.getLast().isOfOrder()) {
@@ -222,9 +228,7 @@ final class Settlement {
             // Whoever disturbs what made another hold needless must try that one again too.
             ofNeedless.stream().filter(footprint::writesInto).toList().forEach(footprint::addAll);
             // Which of its own faults a later one is found to have would depend on when it came.
-            Fault fault = writer.isAfter(firstHeld.getOrDefault(writer.origin(), Tau.NEVER))
-                    ? Fault.overtaker(faults.getFirst().row(), writer)
-                    : faults.getFirst();
+            Fault fault = isBehind ? Fault.overtaker(faults.getFirst().row(), writer) : faults.getFirst();
             standing.add(
                     writer,
                     fault,
@@ -237,10 +241,7 @@ final class Settlement {
 
     private Footprint footprint(Tau writer, List<Fault> faults) {
         Footprint footprint = new Footprint();
-        if (faults.stream().allMatch(Fault::isOfOrder)) {
-            // It is tried again with its origin's first hold.
-            return footprint;
-        }
+
         Set<Key> gathered = new HashSet<>();
         for (Part part : trial.parts(writer)) {
             part.rows().stream()
