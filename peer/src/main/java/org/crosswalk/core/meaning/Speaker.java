@@ -162,7 +162,7 @@ public final class Speaker {
         hasRecalled = false;
         stoppedAt = -1;
         frozen.forEach(this::give);
-        if (isLocal && !plan.speaksHere(rel, key, tables.world.sibling(rel, key))) {
+        if (isLocal && !isDoubted && !plan.speaksHere(rel, key, tables.world.sibling(rel, key))) {
             return;
         }
         Image row = speakFor(tables);
