@@ -32,11 +32,10 @@ final class OwnEvents {
 
     private final Plan plan;
     private final Rows rows;
-    private final Visibility visibility;
-    private final Constraints constraints;
     private final Tables shown;
     private final Tables all;
     private final Permission permission;
+    private final Deletion deletion;
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
@@ -46,11 +45,10 @@ final class OwnEvents {
         this.permission = permission;
         this.plan = plan;
         this.rows = rows;
-        this.visibility = visibility;
-        this.constraints = constraints;
         this.stamp = stamp;
         shown = visibility.tables();
         all = new Tables(plan, rows.present());
+        deletion = new Deletion(rows, visibility, constraints, shown, all);
     }
 
     List<Change> changes() {
@@ -86,7 +84,9 @@ final class OwnEvents {
             requireValues(draft);
             fill(draft);
             if (draft.base == null || draft.isMoved()) {
-                insert(draft, met.isEmpty() && draft.rel.naming() == null ? hiddenRow(draft.rel, draft.key()) : met);
+                insert(
+                        draft,
+                        met.isEmpty() && draft.rel.naming() == null ? deletion.hiddenRow(draft.rel, draft.key()) : met);
             } else if (draft.seen == null && draft.base.own() == null) {
                 insert(draft, List.of());
             } else if (draft.hasTypedAValue() || draft.isHeld) {
@@ -315,54 +315,8 @@ final class OwnEvents {
         return latest;
     }
 
-    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone. */
     private void delete(Draft draft, Image row) {
-        boolean travels = draft.isDeleted || row.own() == null;
-        Tau latest = row.witnesses().stream()
-                .map(witness -> witness.claim().support().age())
-                .max(Tau::compareTo)
-                .orElseThrow();
-        if (row.own() instanceof Image.Piece own && !row.parts().contains(own)) {
-            erase(draft.rel, own, Tau.NONE);
-        }
-        for (Image.Piece part : row.parts()) {
-            Value id = shown.binding.local(part.key().getFirst());
-            boolean staysNamed = draft.rel.naming() != null
-                    && row.own() != null
-                    && !id.isReal()
-                    && !part.equals(row.own())
-                    && !(draft.isDeleted && isPartedByAHiddenOne(id))
-                    && !draft.released.contains(id)
-                    && !(travels && hasHiddenChild(draft.rel, part.key()));
-            if (part.life().isLive() && !staysNamed) {
-                erase(draft.rel, part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
-                hideAgain(draft.rel, part);
-            }
-        }
-    }
-
-    /** The later values of a row that was hidden before have shown in this one, and so go with it. */
-    private void hideAgain(Rel rel, Image.Piece part) {
-        if (part.life().patches().stream()
-                .anyMatch(
-                        patch -> patch.birth().isNone() && !Plan.valuesOf(patch).isEmpty())) {
-            hiddenRow(rel, part.key())
-                    .forEach(hidden -> erase(rel, hidden.parts().getFirst(), Tau.NONE));
-        }
-    }
-
-    /** Readers keep such a binding until that transaction shows, and so would keep the row under its deleted id. */
-    private boolean isPartedByAHiddenOne(Value placeholder) {
-        return !all.binding.resolve(placeholder).equals(shown.binding.resolve(placeholder));
-    }
-
-    private boolean hasHiddenChild(Rel rel, List<Value> key) {
-        return constraints.of(rel).children().stream()
-                .filter(reference ->
-                        reference.parent().id() == constraints.of(rel).key().id())
-                .flatMap(reference -> rows.find(reference.child().access(), key, null, Integer.MAX_VALUE).stream())
-                .anyMatch(child ->
-                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden()));
+        deletion.forEachPart(draft, row, (part, saw) -> erase(draft.rel, part, saw));
     }
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */
@@ -393,14 +347,5 @@ final class OwnEvents {
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {
         changes.add(Change.own(rel, key, stamp, kind, body, typedKeys.size()));
-    }
-
-    /** A row that was deleted here and is still claimed. Its later values count in the next row under its key. */
-    private List<Image> hiddenRow(Rel rel, List<Value> key) {
-        return shown.ghosts(rel, key).stream()
-                .filter(ghost -> ghost.life().isHidden())
-                .limit(1)
-                .map(ghost -> shown.ghost(rel, ghost))
-                .toList();
     }
 }

@@ -1,0 +1,74 @@
+package org.crosswalk.core.edit;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+
+/** Finds the lives that a delete ends, each with the latest support that its author saw, or 0 if nothing is to be deleted elsewhere. */
+record Deletion(Rows rows, Visibility visibility, Constraints constraints, Tables shown, Tables all) {
+    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone. */
+    void forEachPart(Draft draft, Image row, BiConsumer<Image.Piece, Tau> erase) {
+        boolean travels = draft.isDeleted || row.own() == null;
+        Tau latest = row.witnesses().stream()
+                .map(witness -> witness.claim().support().age())
+                .max(Tau::compareTo)
+                .orElseThrow();
+        if (row.own() instanceof Image.Piece own && !row.parts().contains(own)) {
+            erase.accept(own, Tau.NONE);
+        }
+        for (Image.Piece part : row.parts()) {
+            Value id = shown.binding.local(part.key().getFirst());
+            boolean staysNamed = draft.rel.naming() != null
+                    && row.own() != null
+                    && !id.isReal()
+                    && !part.equals(row.own())
+                    && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))
+                    && !(travels && hasHiddenChild(draft.rel, part.key()));
+            if (part.life().isLive() && !staysNamed) {
+                erase.accept(part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
+                hideAgain(draft.rel, part, erase);
+            }
+        }
+    }
+
+    /** The later values of a row that was hidden before have shown in this one, and so go with it. */
+    private void hideAgain(Rel rel, Image.Piece part, BiConsumer<Image.Piece, Tau> erase) {
+        if (part.life().patches().stream()
+                .anyMatch(
+                        patch -> patch.birth().isNone() && !Plan.valuesOf(patch).isEmpty())) {
+            hiddenRow(rel, part.key())
+                    .forEach(hidden -> erase.accept(hidden.parts().getFirst(), Tau.NONE));
+        }
+    }
+
+    /** Readers keep such a binding until that transaction shows, and so would keep the row under its deleted id. */
+    private boolean isPartedByAHiddenOne(Value placeholder) {
+        return !all.binding.resolve(placeholder).equals(shown.binding.resolve(placeholder));
+    }
+
+    private boolean hasHiddenChild(Rel rel, List<Value> key) {
+        return constraints.of(rel).children().stream()
+                .filter(reference ->
+                        reference.parent().id() == constraints.of(rel).key().id())
+                .flatMap(reference -> rows.find(reference.child().access(), key, null, Integer.MAX_VALUE).stream())
+                .anyMatch(child ->
+                        visibility.state(child).lives(child.rel).stream().anyMatch(life -> life.isHidden()));
+    }
+
+    /** A row that was deleted here and is still claimed. Its later values count in the next row under its key. */
+    List<Image> hiddenRow(Rel rel, List<Value> key) {
+        return shown.ghosts(rel, key).stream()
+                .filter(ghost -> ghost.life().isHidden())
+                .limit(1)
+                .map(ghost -> shown.ghost(rel, ghost))
+                .toList();
+    }
+}
