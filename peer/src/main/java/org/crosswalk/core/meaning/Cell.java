@@ -129,6 +129,11 @@ public record Cell(
                 : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
     }
 
+    /** Whether a stamp in its chain only says who has entered it. */
+    boolean isAgeless() {
+        return age.clock() == 1 || author.clock() == 1 || (next != null && next.isAgeless());
+    }
+
     /** With one stamp in the place of another, in the whole chain. */
     Cell redated(Tau old, Tau by) {
         return !author.equals(old) && !age.equals(old) && next == null

@@ -89,6 +89,7 @@ final class News {
                 cells.add(cell);
             } else if (!isReturn
                     && (target.identity.contains(formula.column()) || (isName(formula) && !standing.containsKey(to)))) {
+                speaker.hasRecalled |= results.size() > 1;
                 cells.add(cell.replaced());
             } else {
                 speaker.hasRecalled |= results.size() > 1 || !standing.isEmpty();

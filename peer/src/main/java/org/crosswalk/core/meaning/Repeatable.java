@@ -31,7 +31,9 @@ final class Repeatable {
         for (int c = 0; c < cells.length; c++) {
             if (cells[c] != null && cells[c].isInsert() && target.isGathered(target.formulas[c])) {
                 cells[c] = cells[c].redated(stamp, stamp.ageless());
-                isDated |= !cells[c].equals(claim.cell(c));
+                // Also if it was ageless before. Equal claims are counted together, and must all have a member or all
+                // lack one.
+                isDated |= cells[c].isAgeless();
             }
             if (cells[c] != null && target.isGathered(target.formulas[c])) {
                 cells[c] = cells[c].lessChoosers();
