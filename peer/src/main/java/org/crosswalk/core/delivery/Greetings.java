@@ -116,6 +116,8 @@ final class Greetings {
             return;
         }
         if (hello.deferred() > 0) {
+            // A recovery keeps what came on earlier connections, and would drop a lower number as a repetition.
+            link.lastInOrder = link.lastSeq;
             link.presence.fallBehind();
             outboxes.giveUp(link);
         }

@@ -153,6 +153,7 @@ final class Trees {
     void remove(Entry entry) {
         entry.link.entries.remove(entry.seq);
         entry.link.entryCount--;
+        entry.link.unsent -= entry.link.hasSent(entry.seq) ? 0 : 1;
         batch.delete(entryKey(entry.link, entry.seq));
         if (entry.cause != null) {
             entry.cause.entries.remove(entry);
