@@ -13,7 +13,7 @@ import org.crosswalk.model.value.Tau;
  * Sees to it that a recovered peer's first read has all that its earlier life had shown.
  *
  * <p>A wave that had shown is not judged again. It can still have gained a part that needs a hidden wave. So the peer takes part in the
- * exchange at once, but lets clients in only when all that it may have shown shows again. One absent peer must not keep it down, so that
+ * exchange at once, but lets clients in only when all that it may have shown shows again. For what it is only unsure of, that
  * wait has an end.
  */
 public final class FirstRead {
@@ -76,11 +76,20 @@ public final class FirstRead {
         return writes;
     }
 
+    /** The peers without which it cannot show again what it had shown. */
+    List<String> waitingFor() {
+        return awaited.stream()
+                .flatMap(layers.gate()::awaitedPeers)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public long wakeAtMs() {
-        if (servesClients || meta.isRecovering) {
+        if (servesClients || meta.isRecovering || !awaited.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        return recoveredAtMs + (awaited.isEmpty() && doubtful.isEmpty() ? SHORT_WAIT_MS : LONGEST_WAIT_MS);
+        return recoveredAtMs + (doubtful.isEmpty() ? SHORT_WAIT_MS : LONGEST_WAIT_MS);
     }
 
     /** Once a turn. Readers begin anew with a new series of steps. */

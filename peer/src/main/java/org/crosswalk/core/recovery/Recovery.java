@@ -123,6 +123,9 @@ public final class Recovery {
 
     /** The neighbours that it has yet to hear from. One that is there and recovers too is named only once no other is missing. */
     public List<String> waitingFor() {
+        if (phase == Phase.READY) {
+            return firstRead.waitingFor();
+        }
         List<Link> awaited = delivery.links.stream().filter(this::waitsFor).toList();
         List<Link> missing = awaited.stream()
                 .filter(link -> !link.isGreeted() || !link.isRecovering())

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
@@ -306,6 +307,15 @@ public final class Gate implements Pages.Listener {
 
     public boolean isIdle() {
         return waves.active().isEmpty();
+    }
+
+    /** The other peers at the ends of the link that a wave waits for. */
+    public Stream<String> awaitedPeers(Tau stamp) {
+        return waves.get(stamp) instanceof OpenWave wave && wave.absence() instanceof Absence absence
+                ? Stream.of(cause(absence).from(), cause(absence).to())
+                        .filter(peer -> peer != plan.self)
+                        .map(plan::peerName)
+                : Stream.empty();
     }
 
     /** How many transactions are listed as waiting. */
