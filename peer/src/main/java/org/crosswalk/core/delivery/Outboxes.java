@@ -357,12 +357,18 @@ public final class Outboxes {
 
     /** A connection begins, and the neighbour has taken this much. */
     void restart(Link link, long taken) {
+        boolean isFirst = link.window.sent() == 0;
         link.window.restartAfter(taken);
         link.unsent = link.entryCount;
         trees.scan(link, 0, (seq, _) -> {
             link.unsent -= seq <= taken ? 1 : 0;
             return seq <= taken;
         });
+        // A start has forgotten that the link was behind.
+        if (isFirst && link.unsent - link.openEntries > SHORT_BACKLOG) {
+            link.presence.fallBehind();
+            giveUp(link);
+        }
         repetitions.begin(link);
     }
 

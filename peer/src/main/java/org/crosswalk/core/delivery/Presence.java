@@ -7,7 +7,7 @@ package org.crosswalk.core.delivery;
  * <pre>
  * AWAITED to SILENT   it has neither taken anything nor been busy for 4 s;
  *                     or it has had no connection for 1 s, and either end was busy before
- * AWAITED to BEHIND   it has had no connection for 1 s; or it recovers;
+ * AWAITED to BEHIND   it has had no connection for 1 s; or it recovers; or this peer starts with a backlog for it;
  *                     or a message has waited for 4 s with both ends idle, so the line is too slow
  * SILENT to AWAITED   the same process is heard again within 6 s
  * SILENT to BEHIND    it is heard later, or has restarted
