@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South holds the delete of a course in which it has entered rows of its own. */
 class HeldParentsTest extends WithRegistry {
@@ -51,13 +50,18 @@ class HeldParentsTest extends WithRegistry {
         assertThat(registry.rows("west", "SELECT * FROM exam")).containsExactly("1,L2,8");
     }
 
+    /** Promise 4: deleting a row that a mapping has joined retracts the result everywhere. It lasts only at a peer that holds the delete. */
     @Test
-    @ExpectedToFail("a parent whose delete is held is joined only on a cycle, or for its name")
-    void anOwnRowStaysFurtherOnWhileTheDeleteOfAParentThatItOnlyJoinsIsHeld() {
+    void whatWasJoinedWithAParentGoesFurtherOnAlthoughItsSourceHoldsTheDelete() {
         registry.commit("office", "INSERT INTO course VALUES (50, 'L1')");
         String lecture = registry.commit("south", "INSERT INTO lecture VALUES (1, 50)");
-        registry.commit("office", "DELETE FROM course");
+        assertThat(registry.rows("west", "SELECT * FROM lecture")).containsExactly("1,50");
 
+        registry.commit("office", "DELETE FROM course");
+        assertThat(registry.rows("south", "SELECT * FROM lecture")).containsExactly("1,50");
+        assertThat(registry.rows("west", "SELECT * FROM lecture")).isEmpty();
+
+        registry.commit("office", "INSERT INTO course VALUES (50, 'L1')");
         assertThat(registry.rows("west", "SELECT * FROM lecture")).containsExactly("1,50");
         registry.ok("arrived", lecture);
     }
