@@ -60,6 +60,11 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
         return starts;
     }
 
+    /** What a peer has logged of the parents that had ended when an edition came. */
+    static List<Change> briefClaims(Plan plan, SortedMap<Tau, byte[]> entries) {
+        return changes(plan, entries).filter(Change::isBrief).toList();
+    }
+
     /** Those that a peer has logged, and not taken back. */
     static List<Change> keptCorrections(Plan plan, SortedMap<Tau, byte[]> entries) {
         Map<Change, Integer> sums = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -93,7 +94,8 @@ public final class SequentialRun {
         SortedMap<Tau, Tau> starts = Log.lateStarts(plan, entries);
         plan.startLate(starts);
         lateStarts.addAll(starts.values());
-        Log.keptCorrections(plan, entries).forEach(change -> kept.put(change.tau, Map.entry(plan.self, change)));
+        Iterables.concat(Log.keptCorrections(plan, entries), Log.briefClaims(plan, entries))
+                .forEach(change -> kept.put(change.tau, Map.entry(plan.self, change)));
     }
 
     /** Whether the log has all that has been run, and nothing else that is as early, and no edition, after which peers can log something of the past. */

@@ -18,7 +18,6 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has north's students of Arts. A mapping is added where a later transaction is held. */
 class AddedMappingTest implements Observer {
@@ -84,7 +83,7 @@ class AddedMappingTest implements Observer {
     }
 
     @Test
-    void aNewTargetHoldsTheChildrenOfAParentThatHadEndedUntilTheyAreDeleted() {
+    void aNewTargetHoldsTheEndOfAParentUntilItsChildrenAreDeleted() {
         addATargetAfterTheDeleteOfAda();
         assertThat(reasonsAt("office")).containsExactly("foreign_key");
 
@@ -94,11 +93,12 @@ class AddedMappingTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("a hold hides a delete only from readers, and a new mapping sends nothing that had ended")
     void aNewTargetGetsAParentWhoseDeleteItsSourceHolds() {
         addATargetAfterTheDeleteOfAda();
         assertThat(cluster.host("office").tables().rows("exam")).hasSize(2);
         loseDisk("office");
+        assertThat(cluster.host("office").tables().rows("exam")).hasSize(2);
+        loseDisk("south");
         assertThat(cluster.host("office").tables().rows("exam")).hasSize(2);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.replay.Change;
@@ -39,12 +40,31 @@ final class KeptParents {
         }
     }
 
+    /**
+     * At the source of a new mapping: if readers still see a parent that has ended, its children would go without it. So it is given for one hop.
+     */
+    static List<Change> stillSeen(Core core, Row row, Tau edition) {
+        if (row.state().live(row.rel) != null
+                || !(core.visibility.state(row).live(row.rel) instanceof Life seen)
+                || row.events.stream().noneMatch(core.visibility::isHeld)) {
+            return List.of();
+        }
+        return Change.briefly(
+                row,
+                Claim.patch(seen.birth(), Claim.STILL_SEEN, new Cell[0]),
+                edition.next(),
+                Tau.ROUNDS_OF_A_HOP,
+                edition,
+                edition);
+    }
+
     /** Afterwards: a start and an end for each that has gone without a trace. */
     List<Change> toLog() {
         List<Change> changes = new ArrayList<>(0);
         parents.forEach((row, parent) -> {
             if (row.state().lives(row.rel).isEmpty()) {
-                changes.addAll(parent.retraction.keptUntil(wave, row, parent.claim));
+                changes.addAll(
+                        Change.briefly(row, parent.claim, parent.retraction.tau, 1, parent.retraction.txn, wave));
             }
         });
         return changes;

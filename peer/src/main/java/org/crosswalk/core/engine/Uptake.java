@@ -125,8 +125,10 @@ final class Uptake {
         concern.withdrawn()
                 .forEach((peer, mappings) -> core.delivery.withdrawals.note(core.delivery.link(peer), mappings));
         Map<Set<Integer>, List<Key>> speakers = speakersByAwaitedOrigins();
-        toLog.addAll(withoutAWay);
-        runWave(retired, withoutAWay, Objects.requireNonNullElse(speakers.remove(Set.of()), List.of()));
+        List<Change> own = new ArrayList<>(withoutAWay);
+        addParentsStillSeen(own);
+        toLog.addAll(own);
+        runWave(retired, own, Objects.requireNonNullElse(speakers.remove(Set.of()), List.of()));
         speakers.values().forEach(some -> runWave(List.of(), List.of(), some));
         core.delivery.saveLinks();
     }
@@ -146,6 +148,15 @@ final class Uptake {
         return speakers;
     }
 
+    private void addParentsStillSeen(List<Change> own) {
+        Tau start = LateStarts.all(core.batch).getOrDefault(concern.firstAddition(), concern.firstAddition());
+        for (Rel rel : concern.speakers()) {
+            if (rel.isParent && core.visibility.hasHolds() && !start.equals(Tau.NEVER)) {
+                forEachRow(rel, row -> own.addAll(KeptParents.stillSeen(core, row, start)));
+            }
+        }
+    }
+
     private Set<Integer> awaitedOrigins(Row row) {
         return row.events.stream()
                 .filter(event -> core.visibility.isPending(event.born))
@@ -153,7 +164,7 @@ final class Uptake {
                 .collect(Collectors.toSet());
     }
 
-    private void runWave(List<Link> retired, List<Change> retractions, List<Key> speakers) {
+    private void runWave(List<Link> retired, List<Change> own, List<Key> speakers) {
         Tau wave = core.clock.forEdition();
         Debt root = core.delivery.outboxes.newRoot(wave);
 
@@ -168,8 +179,8 @@ final class Uptake {
         // Also if it is empty, since only what is logged is sealed.
         core.log(wave, toLog, null);
         toLog.clear();
-        if (!retractions.isEmpty()) {
-            core.apply(retractions, Set.of(), wave, 0, root);
+        if (!own.isEmpty()) {
+            core.apply(own, Set.of(), wave, 0, root);
         }
         int flags = concern.drops() ? Message.DROPS : 0;
         List<List<Key>> pages = Lists.partition(speakers, core.limits.cachedRows());

@@ -56,6 +56,8 @@ public record Claim(
     public static final int KEPT = 1024;
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
     static final int LOOKED_UP = 4096;
+    /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
+    public static final int STILL_SEEN = 2048;
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
@@ -110,6 +112,8 @@ public record Claim(
     public Tau heldWith(Tau tau, boolean ends) {
         if (!tau.isEdition()) {
             return tau.txn();
+        } else if (ends && is(STILL_SEEN)) {
+            return support().saw();
         }
         Tau last = Tau.max(root(), member.txn());
         for (Cell cell : cells) {
@@ -132,6 +136,13 @@ public record Claim(
             }
         }
         return parts;
+    }
+
+    /** A support's end is to be held with this transaction, if there is one. */
+    Claim endedBy(Tau txn) {
+        return txn.isNone() || !exists()
+                ? this
+                : new Claim(birth, support().seeingOnly(txn), homes, latest, depth, flags | STILL_SEEN, member, cells);
     }
 
     /** Whether an event of this claim is hidden when its transaction is held. */

@@ -137,7 +137,7 @@ final class Claimant {
                 translation.terms().subject(),
                 line,
                 source,
-                target.isCounted ? new Repeatable(derivation).of(claim) : claim);
+                (target.isCounted ? new Repeatable(derivation).of(claim) : claim).endedBy(speaker.heldEnd));
         speaker.observer.gives(given, target, derivation.match().rows());
         speaker.give(given);
     }

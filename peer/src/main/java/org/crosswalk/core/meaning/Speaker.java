@@ -50,6 +50,9 @@ public final class Speaker {
     /** It is a binding whose reasons do not count in this round. */
     boolean isDoubted;
 
+    /** While it gives a row that is {@link Claim#STILL_SEEN}: the transaction that has ended it. */
+    Tau heldEnd = Tau.NONE;
+
     Observer observer = Observer.NONE;
 
     final Rules rules;
@@ -209,14 +212,18 @@ public final class Speaker {
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
         if (driver != null) {
             for (Join join : rules.joins(driver, isLocal, now)) {
-                for (Match match : mayLinger && !join.lingers[join.rule.driver]
-                        ? List.<Match>of()
-                        : new Matches(this).of(join, driver, now)) {
+                boolean hasEnded = mayLinger && !join.lingers[join.rule.driver];
+                heldEnd = hasEnded && plan.timetable.givesStillSeen(join.rule, lives.getFirst(), txn)
+                        ? lives.getFirst().left
+                        : Tau.NONE;
+                for (Match match :
+                        hasEnded && heldEnd.isNone() ? List.<Match>of() : new Matches(this).of(join, driver, now)) {
                     for (Target target : join.rule.targets) {
                         Claimant.give(this, now, target, match, null);
                     }
                 }
             }
+            heldEnd = Tau.NONE;
         }
         for (Life life : lives) {
             boolean goesOnUnderItsId = rel.naming != null

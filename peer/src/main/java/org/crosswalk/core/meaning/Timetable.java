@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Rule;
 import org.crosswalk.model.value.Tau;
 
 /** Says which of a peer's rules run at each time. */
@@ -79,6 +80,16 @@ final class Timetable {
             }
         }
         return running;
+    }
+
+    /** Whether a rule begins at this stamp, while readers still see a row that has ended. */
+    boolean givesStillSeen(Rule rule, Life ghost, Tau txn) {
+        return txn.isEdition()
+                && ghost.patches.stream().anyMatch(patch -> patch.is(Claim.STILL_SEEN))
+                && wiring.all.stream()
+                        .anyMatch(wired -> wired.join().rule.equals(rule)
+                                && wired.peer() != self
+                                && from(wired).equals(txn));
     }
 
     Rules rulesAt(Tau txn) {

@@ -107,15 +107,28 @@ public final class Change {
                 .adopted();
     }
 
-    /** In place of the start that this takes back, this peer logs one of its own, and an end that is held with a transaction. */
-    public List<Change> keptUntil(Tau ender, Row item, Claim claim) {
+    /** This peer says a claim for itself, and logs that, for some rounds of an edition. The start and the end are held with these. */
+    public static List<Change> briefly(Row item, Claim claim, Tau from, int rounds, Tau starter, Tau ender) {
         int own = claim.hashCode() | 1;
         return Stream.of(
-                        new Change(0, List.of(), item.key, tau, own, State.START, claim, -1).heldWith(txn),
-                        new Change(0, List.of(), item.key, tau.next(), own, State.END, claim.ended(false), -1)
+                        new Change(0, List.of(), item.key, from, own, State.START, claim, -1).heldWith(starter),
+                        new Change(
+                                        0,
+                                        List.of(),
+                                        item.key,
+                                        from.inRound(from.round() + rounds),
+                                        own,
+                                        State.END,
+                                        claim.ended(false),
+                                        -1)
                                 .heldWith(ender))
                 .map(change -> change.at(item.rel, OWN_RULES, 0).adopted())
                 .toList();
+    }
+
+    /** Whether it is one of those. */
+    public boolean isBrief() {
+        return isAdopted && feed == OWN_RULES && !body.is(Claim.KEPT);
     }
 
     Change heldWith(Tau other) {
