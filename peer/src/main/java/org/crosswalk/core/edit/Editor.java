@@ -162,7 +162,9 @@ public final class Editor implements VisibleRows {
             return true;
         }
         Image named = shown.row(draft.rel, draft.key());
-        Image row = named == null && !draft.isFilled && !draft.typed.isEmpty() ? shown.row(draft.rel, spelled) : named;
+        // Its key can have a parent's id, which the transaction may have taken away.
+        boolean mayHaveMoved = !draft.isFilled && !draft.typed.isEmpty() && draft.rel.naming() == null;
+        Image row = named == null && mayHaveMoved ? shown.row(draft.rel, spelled) : named;
         return row != null && draft.typed.stream().allMatch(column -> mayShow(draft, column, row.values()[column]));
     }
 
