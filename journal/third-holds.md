@@ -64,6 +64,6 @@ transaction too, but then a registrar's approval would wait for a bad grade that
 
 The events of a counted claim are chosen from all its matches, held ones too. So if a held match was the one that dated the claim or brought it
 back, readers can get another value or a needless hold than the oracle does. Seeds 111 and 200380 of `serial` have shown the second.
-Matches without members cannot be told apart at all, so a shown end may be charged to a shown start when it belongs to a held one (seeds 50128 and 50052).
+Ends are told apart by [the starts that they name](third-match-ends.md).
 
 A new code for a course waits with a held regrade of it, since the row under the new key carries only the new grade.

@@ -55,6 +55,8 @@ west's stand-ins had no route, so their letters came home as new values. The old
 | A laptop that had missed a change numbered peers and tables differently | reading | a store on its picture translates its log again for another first edition |
 | The repair sent what had ended before an earlier release added a mapping, since the first edition has always had all its mappings | reading the old `MappingStarts` | the source logs those starts, as it does for an edition that it takes late |
 | A copy of a campus from during its upgrade was put back, and stood in for a laptop that had made its repair already | reading | the laptop's hello tells, and the campus starts over |
+| What was typed on a picture went with its disk, since nothing is deposited before it is logged | `UpgradePointTest` | it is sent to each upgraded neighbour unconfirmed. Coming back, it must not count as news, or the store would take itself for an old copy |
+| A correction knew only the time up to which it had seen, and so not which of two rows it was for | `UpgradePointTest` | the keyed edit looks up the latest value before that time |
 | A stand-in counted as an own row, so its delete under an old key did not reach the laptop | the scenarios, upgraded during faults | it has depth 1 |
 | An own row that got a new key on the picture lost the host's edits, and a new code of an own course went home as a correction | `PictureTest`, in 11 of 40 seeds | a keyed edit can name a former key, and an update goes to the own row alone |
 
