@@ -146,8 +146,9 @@ final class BatchLog implements AutoCloseable {
     }
 
     private Segment beginSegment() throws IOException {
+        boolean isFirst = firstNumbers.isEmpty();
         firstNumbers.add(nextNumber());
-        return new Segment(folder, name(nextNumber()), tail);
+        return new Segment(folder, name(nextNumber()), tail, isFirst);
     }
 
     private static String name(long firstNumber) {

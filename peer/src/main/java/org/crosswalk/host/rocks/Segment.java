@@ -37,11 +37,13 @@ final class Segment implements AutoCloseable {
     private static final int ROOM_AHEAD_BYTES = 256 << 10;
 
     private static final ByteBuffer ZEROS = Blocks.allocate(ROOM_AHEAD_BYTES);
+    private static final int GROWTH = 4;
     private static final int TAIL_BYTES = 256 << 10;
     private static final int SPARE_HEADER_BYTES = 8;
 
     private final Path path;
     private final Blocks file;
+    private final boolean isFirst;
     private final @Nullable Object identity;
 
     /** The file's bytes from {@link #tailAt} on, which is the start of a block. */
@@ -56,7 +58,8 @@ final class Segment implements AutoCloseable {
     private int salt;
 
     /** Once it returns, the file's name outlasts a power cut. */
-    Segment(Path folder, String name, ByteBuffer tail) throws IOException {
+    Segment(Path folder, String name, ByteBuffer tail, boolean isFirst) throws IOException {
+        this.isFirst = isFirst;
         this.tail = tail.clear();
         path = Files.createFile(folder.resolve(name));
         identity = identityOf(path);
@@ -173,8 +176,14 @@ final class Segment implements AutoCloseable {
         long end = tailAt + bytes;
         writeTail(bytes);
         if (end > preparedBytes) {
-            file.write(ZEROS, ROOM_AHEAD_BYTES, end);
-            preparedBytes = end + ROOM_AHEAD_BYTES;
+            // A log that has been busy is likely to stay so.
+            long wanted =
+                    Math.min(isFirst ? GROWTH * end : Long.MAX_VALUE, BatchLog.SEGMENT_BYTES + ROOM_AHEAD_BYTES / 2);
+            preparedBytes = end;
+            do {
+                file.write(ZEROS, ROOM_AHEAD_BYTES, preparedBytes);
+                preparedBytes += ROOM_AHEAD_BYTES;
+            } while (preparedBytes < wanted);
         }
         file.sync();
         syncedBytes = usedBytes();
