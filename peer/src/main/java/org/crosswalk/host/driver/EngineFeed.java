@@ -1,5 +1,6 @@
 package org.crosswalk.host.driver;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets the copy of the tables read the engine from its own thread. */
 record EngineFeed(Driver driver) implements Feed {
+    private static final int WEIGHT_AT_ONCE = 16_000;
+
     @Override
     public long lastStep() {
         return read(Engine::lastStep);
@@ -21,7 +24,22 @@ record EngineFeed(Driver driver) implements Feed {
 
     @Override
     public Optional<List<Step>> steps(long after, int limit) {
-        return read(engine -> engine.steps(after, limit));
+        return read(engine -> engine.steps(after, limit).map(first -> withMore(engine, first, limit)));
+    }
+
+    /** The copy gets one answer a turn. To catch up, it must get more than a turn can add. */
+    private static List<Step> withMore(Engine engine, List<Step> first, int limit) {
+        List<Step> steps = new ArrayList<>();
+        long weight = 0;
+        for (List<Step> page = first; !page.isEmpty(); ) {
+            steps.addAll(page);
+            weight += page.stream().mapToLong(Step::weight).sum();
+            page = weight < WEIGHT_AT_ONCE && steps.size() < limit
+                    ? engine.steps(steps.getLast().number(), limit - steps.size())
+                            .orElse(List.of())
+                    : List.of();
+        }
+        return steps;
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The thread that brings the copy up to the published steps, and builds it anew when steps cannot. */
 final class Follower implements Runnable {
     private static final int PAGE_ROWS = 2000;
-    private static final int PAGE_STEPS = 64;
+    private static final int PAGE_STEPS = 4096;
     private static final long FULL_BELOW_BYTES = 1 << 20;
 
     private final Path file;
