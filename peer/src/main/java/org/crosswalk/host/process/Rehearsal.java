@@ -30,14 +30,19 @@ final class Rehearsal {
         new Issuer(folder, network).ensure(PEERS);
         Path cache = folder.resolve("classes.aot");
         List<String> recording = new ArrayList<>(Shares.COMPILE_EARLY);
+        // The cache need only say what is in use. A method that had got no further than the first level would never be
+        // optimised.
+        recording.add("-XX:TieredStopAtLevel=3");
         recording.addAll(options);
+        List<String> others = new ArrayList<>(Shares.FIRST_COMPILER_ALONE);
+        others.addAll(options);
         Path log = folder.resolve("classes.log");
         recording.addAll(List.of("-XX:AOTCacheOutput=" + cache, WarmUp.loggingTo(log)));
         List<Process> processes = new ArrayList<>();
         try {
             List<PeerClient> clients = new ArrayList<>();
             for (String name : PEERS) {
-                processes.add(new Background(folder, name).start(folder, processes.isEmpty() ? recording : options, 0));
+                processes.add(new Background(folder, name).start(folder, processes.isEmpty() ? recording : others, 0));
                 clients.add(PeerClient.of(folder, network.peer(name)).withTimeout(Duration.ofSeconds(30)));
             }
             for (int i = 0; i < PEERS.size(); i++) {
@@ -57,7 +62,7 @@ final class Rehearsal {
         }
     }
 
-    private static void exercise(List<PeerClient> clients) throws IOException {
+    static void exercise(List<PeerClient> clients) throws IOException {
         PeerClient recorded = clients.getFirst();
         try (InputStream _ = recorded.changes(null)) {
             for (int student = 0; student < STUDENTS; student++) {

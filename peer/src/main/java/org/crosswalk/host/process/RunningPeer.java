@@ -90,13 +90,6 @@ public final class RunningPeer implements AutoCloseable {
         return Objects.requireNonNull(shift).keeper().instance().read(question).join();
     }
 
-    /** The time that its turns have taken since it last resumed. */
-    long turnsNs() {
-        return shift instanceof Shift current
-                ? current.keeper().meters().turns.totalNs.sum()
-                : 0;
-    }
-
     boolean isToBeReopened() {
         return shift instanceof Shift current && current.keeper().instance().isToBeReopened();
     }

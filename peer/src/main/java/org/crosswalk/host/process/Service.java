@@ -51,7 +51,7 @@ public final class Service implements AutoCloseable {
         network = editions.last().equals(launch.sources()) ? editions.network(launch.network()) : editions.network();
         seen = inForce.version();
         if (standing != null) {
-            standing.adjust(0);
+            standing.set(Standing.NICEST);
             WarmUp.run();
         }
         peer = RunningPeer.start(folder, network, name, data);
@@ -67,7 +67,7 @@ public final class Service implements AutoCloseable {
             endUpgrade();
             heap.shrinkIfSlack();
             if (standing != null) {
-                standing.adjust(peer.turnsNs());
+                standing.adjust();
             }
         }
         synchronized (this) {

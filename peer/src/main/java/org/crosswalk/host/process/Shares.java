@@ -20,7 +20,7 @@ final class Shares {
             "-XX:Tier3MinInvocationThreshold=15",
             "-XX:Tier3CompileThreshold=400");
 
-    private static final List<String> FIRST_COMPILER_ALONE = List.of("-XX:TieredStopAtLevel=1");
+    static final List<String> FIRST_COMPILER_ALONE = List.of("-XX:TieredStopAtLevel=1");
 
     /** Only Linux has them. They spare a crowd about a twentieth of its time. */
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");

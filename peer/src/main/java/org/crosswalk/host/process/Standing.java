@@ -1,25 +1,30 @@
 package org.crosswalk.host.process;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Gives a peer of a crowd a share of the cores in proportion to the time that its turns take. Linux shares them equally among sessions, so
+ * Gives a peer of a crowd a claim to the cores that grows with its use of them. Linux shares them equally among sessions, so
  * the busiest peers, through which most transactions go, would be the first to fall behind. A session may set its own niceness.
  */
 final class Standing {
     private static final Path SESSION = Path.of("/proc/self/autogroup");
-    private static final int NICEST = 9;
-    private static final int NICENESS_THAT_HALVES = 3;
+    static final int NICEST = 10;
 
-    /** A peer whose turns take this part of the time is not nice at all. */
-    private static final double BUSIEST = 0.4;
+    /** Half the use gives a third of the claim. */
+    private static final int NICENESS_FOR_HALF = 5;
 
+    /** A peer that uses this part of a core is not nice at all. */
+    private static final double BUSIEST = 0.3;
+
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Path session;
     private double busy;
-    private long lastTurnsNs;
-    private int niceness = -1;
+    private long lastUsedNs = Long.MAX_VALUE;
+    private int niceness;
 
     Standing(Path session) {
         this.session = session;
@@ -30,19 +35,27 @@ final class Standing {
         this(SESSION);
     }
 
-    /** To be called once a second, with the time that all turns have taken. */
-    void adjust(long turnsNs) {
-        double lately = Math.clamp((turnsNs - lastTurnsNs) / 1e9, 0, 1);
-        lastTurnsNs = turnsNs;
-        busy += (lately - busy) / (lately > busy ? 2 : 8);
-        int wanted = Math.clamp(Math.round(NICENESS_THAT_HALVES * Math.log(BUSIEST / busy) / Math.log(2)), 0, NICEST);
+    void adjust() {
+        adjust(system.getProcessCpuTime());
+    }
+
+    /** To be called once a second, with the processor time so far. */
+    void adjust(long usedNs) {
+        double lately = Math.clamp((usedNs - lastUsedNs) / 1e9, 0, 1);
+        lastUsedNs = usedNs;
+        busy += (lately - busy) / (lately > busy ? 3 : 6);
+        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / busy) / Math.log(2)), 0, NICEST);
         if (Math.abs(wanted - niceness) > 1) {
-            try {
-                Files.writeString(session, Integer.toString(wanted));
-                niceness = wanted;
-            } catch (IOException _) {
-                // Linux takes only ten changes a second on a machine, and other systems none.
-            }
+            set(wanted);
+        }
+    }
+
+    void set(int wanted) {
+        try {
+            Files.writeString(session, Integer.toString(wanted));
+            niceness = wanted;
+        } catch (IOException _) {
+            // Linux takes only ten changes a second on a machine, and other systems none.
         }
     }
 }

@@ -1,0 +1,35 @@
+package org.crosswalk.host.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StandingTest {
+    private long usedNs;
+
+    @Test
+    void nicenessFollowsTheUseOfACoreAndARefusedChangeIsTriedAgain(@TempDir Path folder) throws IOException {
+        Path session = Files.createDirectory(folder.resolve("autogroup"));
+        Standing standing = new Standing(session);
+        use(standing, 0.05, 3);
+        Files.delete(session);
+
+        use(standing, 0.05, 1);
+        assertThat(session).hasContent("10");
+        use(standing, 0.6, 3);
+        assertThat(session).hasContent("0");
+        use(standing, 0, 30);
+        assertThat(Integer.parseInt(Files.readString(session))).isBetween(9, 10);
+    }
+
+    private void use(Standing standing, double cores, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            usedNs += (long) (cores * 1e9);
+            standing.adjust(usedNs);
+        }
+    }
+}
