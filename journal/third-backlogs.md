@@ -31,3 +31,14 @@ The window left in one frame, each peer took it in one turn, and so it went down
 A slowest live edit of 16 s in `BacklogTest` looked like a window that overshoots. **That guess was wrong.** Shorter notices had let a page fall under the size at which guests are told, and each turn then read its whole log for them.
 That log had a record for each closed wave until the backlog's end. Now the floor alone closes the oldest wave, and guests cost no reads.
 
+## Two million edits
+One run of `week --peers 12 --rows 50000 --rate 100 --seconds 1200 --laptop-edits 2000000`, with `-Xms192m -Xmn128m`, on shared cores of which the peers got 2.3:
+
+| | measured | must |
+|---|---|---|
+| absorbed in | **1,954 s** | 1,800 s |
+| live edits through its campus, in the first 1,200 s | p99 2.4 s, slowest 3.6 s | 10 s |
+| transcripts | **p99 21.8 s, and 25 failed, which voids the run** | |
+
+The peers used 4,496 s of processor time for 10.9 million derived rows. The engine's thread at a peer on the route took about 260 µs for an edit, so with a core for each the limit is some nine minutes, and five need a cheaper row.
+The failed queries waited for the copy in SQLite. Nothing slows the engine when that falls behind, which is the likely cause.

@@ -14,3 +14,7 @@ For the first I weighed two rules in the gate. One keeps a transaction back if a
 Only the trial of the constraints knows whether the state in between does harm.
 
 The last cure reverses [an earlier choice](third-first-read.md), and can keep a recovered campus down for as long as another is away. But a time-out may not decide what a read shows.
+
+## Open
+A recovering peer answers another's repair at once, or two repairs would wait for each other. What follows from it goes on in its own repair. So the transactions that went into the first count as whole before they have passed the second.
+The checker saw that in one of ten fresh seeds: a laptop's edit was neither shown nor listed while its later ones showed.
