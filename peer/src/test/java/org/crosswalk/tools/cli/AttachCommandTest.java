@@ -82,6 +82,7 @@ class AttachCommandTest extends WithAttachedPostgres {
         at("south", "INSERT INTO student VALUES (7, 'Gus', NULL, 1, NULL)");
         attach();
         awaitStudents("1|Ada|1|0\n2|Bo|2|0\n7|Gus||1");
+        awaitAttached(1);
         killAttach();
         at(
                 "south",

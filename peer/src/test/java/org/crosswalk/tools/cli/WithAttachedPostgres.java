@@ -113,7 +113,7 @@ abstract class WithAttachedPostgres {
         return postgres.client("psql", "-XAtq", "-c", statements).strip();
     }
 
-    /** Until it has started for the so-manieth time, and made both sides equal. */
+    /** Until it has started that often, and made both sides equal. */
     void awaitAttached(int times) throws Exception {
         await(
                 "attach has started",
