@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -92,25 +91,19 @@ record Outbox(Session session, Installation installation) {
         boolean has(String transaction) throws IOException;
     }
 
-    /** A peer loses only the end of its log, so the search ends at a round of which it has everything. */
+    /** A peer loses only the end of its log, so the search ends at the latest that it has. A receipt of that costs as much as its rows. */
     void unsendLost(Receipts receipts) throws SQLException, IOException {
-        for (List<String> round : session.rows("""
-                SELECT round, string_agg(transaction, ',') FROM crosswalk.outbox WHERE transaction IS NOT NULL
-                GROUP BY round ORDER BY round DESC""")) {
-            List<String> lost = new ArrayList<>();
-            for (String transaction : Splitter.on(',').split(round.get(1))) {
-                if (transaction.isEmpty() || !receipts.has(transaction)) {
-                    lost.add(transaction);
-                }
+        List<String> lost = new ArrayList<>(List.of(""));
+        for (String transaction : session.texts("""
+                SELECT transaction FROM crosswalk.outbox WHERE transaction <> ''
+                ORDER BY split_part(transaction, ':', 2)::numeric DESC""")) {
+            if (receipts.has(transaction)) {
+                break;
             }
-            if (lost.isEmpty()) {
-                return;
-            }
-            session.run(
-                    "UPDATE crosswalk.outbox SET transaction = NULL WHERE round = ?::bigint AND transaction = ANY (?)",
-                    round.get(0),
-                    lost.toArray(String[]::new));
+            lost.add(transaction);
         }
+        session.run("UPDATE crosswalk.outbox SET transaction = NULL WHERE transaction = ANY (?)", (Object)
+                lost.toArray(String[]::new));
     }
 
     /** Drops the rounds before those of the last so many transactions, and any that is a week old, and notes the last that goes. */

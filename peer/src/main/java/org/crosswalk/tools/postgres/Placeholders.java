@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL has no placeholders. One in a key gets an id from PostgreSQL's own generator, at the peer. Any other gets a stand-in. */
 record Placeholders(Session session, PeerWriter writer) {
-    private static final int IDS_A_TRANSACTION = 500;
+    /** More would be too much for one turn of the peer's, which would then begin them anew as a large commit. */
+    private static final int IDS_A_TRANSACTION = 125;
 
     /** The key and unique columns in which a row has a placeholder that no NULL can stand in for. */
     static List<Integer> lackingIds(SharedTable shared, @Nullable List<Value> row) {
