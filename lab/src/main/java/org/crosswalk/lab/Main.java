@@ -1,5 +1,6 @@
 package org.crosswalk.lab;
 
+import org.crosswalk.lab.stalls.FanOutCommand;
 import org.crosswalk.lab.chase.ChaseCommand;
 import org.crosswalk.lab.costs.FlatCommand;
 import org.crosswalk.lab.faults.FaultsCommand;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             SerialCommand.class,
             ChaseCommand.class,
             StallsCommand.class,
+ FanOutCommand.class,
             RivalsCommand.class,
         })
 public final class Main {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.stalls;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,7 +16,7 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Value;
 
-/** Four peers in a row. Exams travel with their courses, and a release makes a result of each exam at the peer that it names. */
+/** Peers in a row. In the usual four, exams travel with their courses, and a release makes a result of each exam at the peer that it names. */
 final class Chain implements AutoCloseable {
     static final List<String> PEERS = List.of("side", "origin", "relay", "far");
 
@@ -39,18 +40,23 @@ final class Chain implements AutoCloseable {
     private final Fleet fleet;
 
     Chain() throws IOException {
+        this(PEERS, SCHEMA, _ -> MAPPINGS);
+    }
+
+    /** The mappings of each hop, counted from 0, lead from FROM to TO. */
+    Chain(List<String> peers, String schema, IntFunction<String> mappings) throws IOException {
         Map<String, String> files = new HashMap<>();
-        for (int i = 0; i < PEERS.size(); i++) {
-            String peer = PEERS.get(i);
-            files.put("peers/" + peer + "/schema.sql", SCHEMA);
+        for (int i = 0; i < peers.size(); i++) {
+            String peer = peers.get(i);
+            files.put("peers/" + peer + "/schema.sql", schema);
             files.put(
                     "peers/" + peer + "/peer.toml",
                     "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(Fleet.freePort(), Fleet.freePort()));
-            if (i + 1 < PEERS.size()) {
+            if (i + 1 < peers.size()) {
                 files.put(
                         "mappings/" + peer + ".map",
-                        MAPPINGS.replace("FROM", peer)
-                                .replace("TO", PEERS.get(i + 1))
+                        mappings.apply(i).replace("FROM", peer)
+                                .replace("TO", peers.get(i + 1))
                                 .replace("INDEX", String.valueOf(i)));
             }
         }
@@ -61,7 +67,7 @@ final class Chain implements AutoCloseable {
             @Override
             public void stepped(String peer, Step step) {}
         });
-        fleet.start(PEERS);
+        fleet.start(peers);
     }
 
     Api api(String peer) {
