@@ -41,6 +41,22 @@ class TallyTest {
     }
 
     @Test
+    void theLatestDifferenceAloneSaysWhatIsNew() {
+        Random random = new Random(1);
+        NavigableMap<Tau, Long> differences = new TreeMap<>();
+        for (int clock = 1; clock <= 1_000; clock++) {
+            Tau tau = Tau.stamp(clock, 0);
+            long more = random.nextBoolean() ? 1 : -1;
+            Tally tally = new Tally(batch, ID);
+            assertThat(tally.isLatest(tau, Tau.NONE)).isTrue();
+            tally.add(tau, Tau.NONE, more);
+            differences.put(tau, more);
+            assertThat(tally.isLatest(tau, Tau.NONE)).isFalse();
+            assertThat(tally.lastCrossing(Tau.NEVER)).isEqualTo(crossings(differences, tau));
+        }
+    }
+
+    @Test
     void aRowHearsOnlyOfTheFirstFewMembers() {
         Tally tally = new Tally(batch, ID);
         for (int member = 1; member <= 100; member++) {
