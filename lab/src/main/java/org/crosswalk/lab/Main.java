@@ -1,6 +1,5 @@
 package org.crosswalk.lab;
 
-import org.crosswalk.lab.stalls.FanOutCommand;
 import org.crosswalk.lab.chase.ChaseCommand;
 import org.crosswalk.lab.costs.FlatCommand;
 import org.crosswalk.lab.faults.FaultsCommand;
@@ -10,6 +9,7 @@ import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.scenario.UpgradeCommand;
 import org.crosswalk.lab.serial.SerialCommand;
 import org.crosswalk.lab.simulation.SimulateCommand;
+import org.crosswalk.lab.stalls.FanOutCommand;
 import org.crosswalk.lab.stalls.StallsCommand;
 import org.crosswalk.lab.week.CountCommand;
 import org.crosswalk.lab.week.WeekCommand;
@@ -36,7 +36,7 @@ import picocli.CommandLine.ScopeType;
             SerialCommand.class,
             ChaseCommand.class,
             StallsCommand.class,
- FanOutCommand.class,
+            FanOutCommand.class,
             RivalsCommand.class,
         })
 public final class Main {

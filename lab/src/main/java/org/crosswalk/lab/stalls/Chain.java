@@ -1,12 +1,12 @@
 package org.crosswalk.lab.stalls;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Follower;
@@ -55,7 +55,8 @@ final class Chain implements AutoCloseable {
             if (i + 1 < peers.size()) {
                 files.put(
                         "mappings/" + peer + ".map",
-                        mappings.apply(i).replace("FROM", peer)
+                        mappings.apply(i)
+                                .replace("FROM", peer)
                                 .replace("TO", peers.get(i + 1))
                                 .replace("INDEX", String.valueOf(i)));
             }

@@ -28,7 +28,10 @@ public final class FanOutCommand implements Callable<Integer> {
     private static final int EDITS_PER_SHEET = 500;
     private static final int EDITS = 5;
 
-    @Option(names = "--rows", paramLabel = "N", description = "The rows that change at each peer (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--rows",
+            paramLabel = "N",
+            description = "The rows that change at each peer (default: ${DEFAULT-VALUE}).")
     private int rows = 10_000;
 
     @Option(names = "--hops", paramLabel = "N", description = "The length of the chain (default: ${DEFAULT-VALUE}).")
@@ -36,10 +39,14 @@ public final class FanOutCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        List<String> peers = IntStream.rangeClosed(0, hops).mapToObj(hop -> hop == 0 ? "origin" : "hop" + hop).toList();
+        List<String> peers = IntStream.rangeClosed(0, hops)
+                .mapToObj(hop -> hop == 0 ? "origin" : "hop" + hop)
+                .toList();
         try (Chain chain = new Chain(peers, SCHEMA, hop -> hop == 0 ? FIRST_HOP : LATER_HOP)) {
             chain.commit("origin", List.of(chain.upsert("course", 1, 0)));
-            List<Edit> exams = IntStream.range(0, rows).mapToObj(id -> chain.upsert("exam", id, 1, id % 10)).toList();
+            List<Edit> exams = IntStream.range(0, rows)
+                    .mapToObj(id -> chain.upsert("exam", id, 1, id % 10))
+                    .toList();
             for (List<Edit> sheet : Lists.partition(exams, EDITS_PER_SHEET)) {
                 chain.commit("origin", sheet);
             }
@@ -48,7 +55,9 @@ public final class FanOutCommand implements Callable<Integer> {
                 long startNs = System.nanoTime();
                 chain.commit("origin", List.of(chain.upsert("course", 1, credits)));
                 awaitCredits(chain, peers, credits);
-                System.out.printf("%,d rows show at each of %d peers after %.2f s%n", rows, hops, (System.nanoTime() - startNs) / 1e9);
+                System.out.printf(
+                        "%,d rows show at each of %d peers after %.2f s%n",
+                        rows, hops, (System.nanoTime() - startNs) / 1e9);
             }
         }
         return 0;
@@ -56,7 +65,9 @@ public final class FanOutCommand implements Callable<Integer> {
 
     private void awaitCredits(Chain chain, List<String> peers, int credits) throws IOException {
         for (String peer : peers.subList(1, peers.size())) {
-            Patience.await("the credits at " + peer, () -> chain.number(peer, "SELECT count(*) FROM exam WHERE credits = " + credits) == rows);
+            Patience.await(
+                    "the credits at " + peer,
+                    () -> chain.number(peer, "SELECT count(*) FROM exam WHERE credits = " + credits) == rows);
         }
     }
 }

@@ -21,7 +21,10 @@ class RowCacheTest implements Rows.Hiding {
                     NetworkReader.read(Map.of(
                             "peers/a/schema.sql", "CREATE TABLE exam (id INTEGER PRIMARY KEY);",
                             "peers/a/peer.toml", "api = \"127.0.0.1:20000\"")),
-                    "a", new byte[32], new byte[32]).rel("exam");
+                    "a",
+                    new byte[32],
+                    new byte[32])
+            .rel("exam");
 
     private final RowCache cache = new RowCache(ROOM);
     private final Set<Long> pending = new HashSet<>();

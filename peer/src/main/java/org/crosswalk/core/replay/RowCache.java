@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class RowCache {
     /** New rows have one part in so many of the room. */
     private static final int PART_FOR_NEW = 16;
-    /** A row that is used so often stays. A parent is read once for its child's mappings, and once for its foreign key. */
-    private static final int OFTEN = 3;
+    /** A row that is used so often stays. One child alone reads its parent two or three times. */
+    private static final int OFTEN = 6;
 
-    private static final int USES_MASK = 3;
+    private static final int USES_MASK = 7;
 
     private final int mostWeight;
     private final Map<Key, Row> all = new HashMap<>(1024);

@@ -2,7 +2,6 @@ package org.crosswalk.core.replay;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -21,7 +20,7 @@ import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** The rows in the store, with a bounded cache. An index lists every row that has ever had a value, so callers test what they find. */
+/** The rows in the store, with a bounded cache. */
 public final class Rows {
     /** What readers do not see yet. It decides only what may be archived. */
     public interface Hiding {
@@ -35,8 +34,6 @@ public final class Rows {
         boolean shows(Event event);
     }
 
-    /** The most rows of an entry that is remembered. */
-    private static final int SMALL = 16;
     /** A page of wide rows ends early, so only an empty one is the last. */
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -44,7 +41,7 @@ public final class Rows {
     private static final int BYTES_OF_A_ROW = 2_048;
 
     /** Stands for a new row until the turn ends, so that scans find it. */
-    private static final byte[] BLANK = {0};
+    static final byte[] BLANK = {0};
 
     public final Batch batch;
 
@@ -54,11 +51,10 @@ public final class Rows {
     public Predicate<Tau> isUnsettled = _ -> false;
 
     final Occurrences occurrences;
+    final Indexes indexes;
 
     private final Plan plan;
     private final RowCache cache;
-    private final int mostFound;
-    private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
     private final Archive archive;
     private final List<Row> dirty = new ArrayList<>();
     /** The dirty rows that a scan may not find yet. */
@@ -66,7 +62,7 @@ public final class Rows {
 
     public Rows(Plan plan, Batch batch, Limits limits) {
         cache = new RowCache(limits.cachedRows());
-        mostFound = limits.cachedRows() / 4;
+        indexes = new Indexes(this, cache, batch, limits.cachedRows() / 4);
         this.plan = plan;
         this.batch = batch;
         occurrences = new Occurrences(plan, batch);
@@ -125,7 +121,7 @@ public final class Rows {
         return get(id, null);
     }
 
-    private Row get(Key id, byte @Nullable [] record) {
+    Row get(Key id, byte @Nullable [] record) {
         batch.pace();
         Row row = cache.get(id);
         if (row != null) {
@@ -160,7 +156,7 @@ public final class Rows {
         if (access.isKey()) {
             return after == null && mayHave(access.rel(), values) ? List.of(get(access.rel(), values)) : List.of();
         }
-        return isEmpty(access) ? List.of() : find(access, entry(access, values), after, limit);
+        return isEmpty(access) ? List.of() : indexes.find(access, entry(access, values), after, limit);
     }
 
     /**
@@ -200,51 +196,6 @@ public final class Rows {
                 throw new UnsupportedOperationException("it has only the present");
             }
         };
-    }
-
-    /** Short entries that were read whole are remembered. */
-    private List<Row> find(Access access, Key entry, @Nullable Key after, int limit) {
-        batch.pace();
-        boolean isWhole = after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0);
-        if (isWhole && found.get(entry) instanceof List<Key> known) {
-            List<Row> rows = new ArrayList<>(known.size());
-            for (Key id : known) {
-                // One scan of a prefix is cheaper than a read for each of its rows.
-                if ((access.number() >= 0 ? get(id) : cache.get(id)) instanceof Row row) {
-                    rows.add(row);
-                }
-            }
-            if (rows.size() == known.size()) {
-                return rows;
-            }
-        }
-        List<Row> rows = scan(access.number() >= 0, entry, after, limit);
-        if (isWhole && rows.size() <= SMALL) {
-            List<Key> ids = new ArrayList<>(rows.size());
-            rows.forEach(row -> ids.add(row.id));
-            found.put(entry, ids);
-        }
-        return rows;
-    }
-
-    /** An index has the rows' keys after the entry. Otherwise the entry is a prefix of those keys. */
-    private List<Row> scan(boolean isIndex, Key entry, @Nullable Key after, int limit) {
-        List<Row> rows = new ArrayList<>(4);
-        Encoder prefix = new Encoder().raw(entry.bytes());
-        Encoder first = after == null
-                ? prefix
-                : new Encoder()
-                        .raw(isIndex ? entry.bytes() : Batch.NOTHING)
-                        .raw(after.bytes())
-                        .octet(0);
-        batch.scan(prefix, first, (key, value) -> {
-            rows.add(
-                    isIndex
-                            ? get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))
-                            : get(new Key(key), value));
-            return rows.size() < limit;
-        });
-        return rows;
     }
 
     /** It has the rows that are new in this turn too. */
@@ -290,33 +241,7 @@ public final class Rows {
     }
 
     public void index(Row row, Access access, List<Value> values) {
-        Key entry = entry(access, values);
-        found.remove(entry);
-        if (access.number() < 0) {
-            batch.put(row.id.bytes(), BLANK);
-        } else {
-            occurrences.noteListed(access);
-            batch.put(new Encoder().raw(entry.bytes()).raw(row.id.bytes()), Batch.NOTHING);
-        }
-    }
-
-    /** Lists the row under the values outside its key that it takes in these states. */
-    void index(Row row, State before, List<State> states) {
-        for (Access access : row.rel.accesses) {
-            if (access.number() < 0 || states.isEmpty() || access.isByKeyColumns()) {
-                continue;
-            }
-            List<List<Value>> known = access.entries(row.key, before);
-            for (State state : states) {
-                List<List<Value>> entries = access.entries(row.key, state);
-                for (List<Value> values : entries) {
-                    if (!known.contains(values)) {
-                        index(row, access, values);
-                    }
-                }
-                known = entries;
-            }
-        }
+        indexes.add(row, access, values);
     }
 
     /** Folds a row again from its start, and lists it in every index. */
@@ -324,7 +249,7 @@ public final class Rows {
         if (reach(row, Tau.NONE)) {
             changed(row);
         }
-        index(
+        indexes.add(
                 row,
                 State.EMPTY,
                 row.events.stream().map(event -> row.stateAt(event.tau)).toList());
@@ -337,7 +262,7 @@ public final class Rows {
 
     /** After events were uncovered, or taken back, without a trial. */
     public void forgetViews() {
-        found.clear();
+        indexes.forget();
         for (Row row : cache.rows()) {
             row.isShownKnown = false;
             row.shownState = null;
@@ -347,7 +272,7 @@ public final class Rows {
     /** Between turns, after a branch has written rows. */
     void forgetAll() {
         cache.clear();
-        found.clear();
+        indexes.forget();
         occurrences.forget();
     }
 
@@ -380,8 +305,6 @@ public final class Rows {
         if (dirty.isEmpty()) {
             cache.trim(hiding);
         }
-        while (found.size() > mostFound) {
-            found.pollFirstEntry();
-        }
+        indexes.trim();
     }
 }
