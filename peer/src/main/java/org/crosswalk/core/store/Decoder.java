@@ -46,6 +46,11 @@ public final class Decoder {
         return position < bytes.length;
     }
 
+    /** The next octet, which stays to be read. */
+    public int peek() {
+        return bytes[position] & 0xff;
+    }
+
     public int octet() {
         return bytes[position++] & 0xff;
     }
