@@ -27,9 +27,6 @@ public final class Row {
      */
     record Review(List<State> had, List<State> has, Tau firstNews, long concerned) {}
 
-    /** Ends the record of a row that has never said anything to another peer, which spares a scan. No event begins with it. */
-    private static final int SILENT = 128;
-
     public final Key id;
     public final Rel rel;
     public final List<Value> key;
@@ -63,10 +60,6 @@ public final class Row {
     long lastReads;
     /** By {@link Side}: its speaker is known to have said nothing yet. */
     final boolean[] isSilent = {true, true};
-    /** Its remote speaker has been run. Until then its silence is not worth storing. */
-    boolean hasBeenRun;
-    /** Its stored record ends in {@link #SILENT}. */
-    boolean isStoredAsSilent;
 
     private final ArrayList<Moment> moments = new ArrayList<>(0);
     private boolean isFolded;
@@ -262,15 +255,8 @@ public final class Row {
         moments.trimToSize();
     }
 
-    /** Its own record, which the caller stores. */
-    byte[] write() {
-        Encoder out = write(0, events.size());
-        isStoredAsSilent = hasBeenRun && isSilent[Side.REMOTE.code] && !events.isEmpty();
-        return (isStoredAsSilent ? out.octet(SILENT) : out).toBytes();
-    }
-
     /** The checkpoint and some events. */
-    Encoder write(int from, int to) {
+    byte[] write(int from, int to) {
         Encoder out = new Encoder(32 + 128 * (to - from)).number(lastReads).number(segments);
         if (segments > 0) {
             base.write(out.tau(baseTau));
@@ -286,7 +272,7 @@ public final class Row {
             events.get(i).write(out, tau, packing);
             tau = events.get(i).tau;
         }
-        return out;
+        return out.toBytes();
     }
 
     /** Puts a record in front of what it has. */
@@ -299,11 +285,8 @@ public final class Row {
         shownBase = segments > 0 && in.flag() ? State.read(in) : base;
         List<Event> older = new ArrayList<>(2);
         Tau tau = in.tau();
-        for (Packing packing = new Packing(tau.txn()); in.hasMore() && in.peek() != SILENT; tau = older.getLast().tau) {
+        for (Packing packing = new Packing(tau.txn()); in.hasMore(); tau = older.getLast().tau) {
             older.add(Event.read(in, tau, packing));
-        }
-        if (in.hasMore()) {
-            isStoredAsSilent = hasBeenRun = isSilent[Side.REMOTE.code] = true;
         }
         events.addAll(0, older);
         forget();

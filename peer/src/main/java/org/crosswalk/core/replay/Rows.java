@@ -289,7 +289,7 @@ public final class Rows {
             row.events.removeIf(isGone);
             archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
-                byte[] record = row.write();
+                byte[] record = row.write(0, row.events.size());
                 batch.put(row.id.bytes(), record);
                 cache.setWeight(row, weightOf(record));
             }

@@ -1,7 +1,5 @@
 package org.crosswalk.core.replay;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,8 +46,6 @@ final class Sayings {
                 found.add(Saying.read(tau, new Decoder(value)));
                 return tau.isAtLeast(txn);
             });
-            // A local saying that is gone may come back, if the batch is taken back.
-            row.isSilent[side.code] = found.isEmpty() && side == Side.REMOTE;
         }
         if (found.isEmpty() || found.getLast().tau().isAtLeast(txn)) {
             found.add(Saying.NONE);
@@ -59,11 +55,6 @@ final class Sayings {
 
     void put(Row row, Side side, Saying saying) {
         row.isSilent[side.code] = false;
-        if (side == Side.REMOTE && row.isStoredAsSilent) {
-            byte[] record = requireNonNull(batch.get(row.id.bytes()));
-            batch.put(row.id.bytes(), Arrays.copyOf(record, record.length - 1));
-            row.isStoredAsSilent = false;
-        }
         batch.put(key(row, side, saying.tau()), saying.write());
     }
 

@@ -46,11 +46,6 @@ public final class Decoder {
         return position < bytes.length;
     }
 
-    /** The next octet, which stays to be read. */
-    public int peek() {
-        return bytes[position] & 0xff;
-    }
-
     public int octet() {
         return bytes[position++] & 0xff;
     }
