@@ -70,6 +70,7 @@ final class Reading {
     /** Lists the speaker as a reader of all that it has read. Mostly that is the same as the last time. */
     void store(Readers readers) {
         if (side == Side.REMOTE) {
+            speaker.isUnspoken = false;
             long hash = 0;
             for (Read read : reads) {
                 hash += read.slot * (2 * read.question + 1);

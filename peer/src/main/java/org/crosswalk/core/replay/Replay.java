@@ -195,6 +195,7 @@ public final class Replay {
         }
         if (row.rel.speaksAbroad()) {
             remote.wake(row.id, from, edit);
+            row.isUnspoken = true;
         }
         for (long slot : slots(row, states)) {
             readers.wake(slot, speaker -> local.wake(speaker, from, edit), listed -> {

@@ -53,6 +53,7 @@ public final class Row {
     // For the cache.
     int uses;
     int lastUse;
+    boolean isUnspoken;
 
     boolean isStored;
     boolean isDirty;
@@ -85,9 +86,9 @@ public final class Row {
         return rel.index == otherRel.index && Values.areEqual(key, otherKey);
     }
 
-    /** Whether readers have yet to see its latest event. */
+    /** Whether its remote speaker or its readers have yet to see its latest event. */
     boolean hasPending(Rows.Hiding hiding) {
-        return !events.isEmpty() && hiding.isPending(events.getLast().born);
+        return isUnspoken || (!events.isEmpty() && hiding.isPending(events.getLast().born));
     }
 
     /** After all events. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that are in the heap. Most are used once or twice and never again, and the collector takes longer to move such a row than the
- * store takes to give it back. So a row leaves soon, unless it has yet to show or is used again and again.
+ * store takes to give it back. So a row leaves soon, unless it has yet to speak or to show, or is used again and again.
  */
 final class RowCache {
     /** New rows have one part in so many of the room. */
