@@ -171,9 +171,12 @@ final class FaultFinder {
         for (Reference reference : constraints.of(item.row.rel).parents()) {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
-                    && constraints.having(reference.parent(), values, 1).isEmpty()
-                    && !(purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))) {
-                faults.add(missingParent(item.row, reference, values));
+                    && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                if (purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference)) {
+                    item.leaveToHolds(item.row);
+                } else {
+                    faults.add(missingParent(item.row, reference, values));
+                }
             }
         }
     }
@@ -184,7 +187,9 @@ final class FaultFinder {
                     && reference.parent().of(was) instanceof Value[] values
                     && constraints.having(reference.parent(), values, 1).isEmpty()) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
-                    if (!(purpose.isOwn() && isOnlyEcho(child, item.row))) {
+                    if (purpose.isOwn() && isOnlyEcho(child, item.row)) {
+                        item.leaveToHolds(child);
+                    } else {
                         faults.add(missingParent(child, reference, values));
                     }
                 }

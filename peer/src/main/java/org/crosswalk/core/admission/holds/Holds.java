@@ -102,7 +102,7 @@ public final class Holds {
     /** Shows these writes in one step, less what must be held. */
     public void show(List<PendingWrite> writes) {
         if (largeSteps.finish(writes) instanceof PreparedStep prepared) {
-            take(prepared, writes);
+            take(prepared, writes, List.of());
         } else {
             trial.uncover(writes);
             settle(writes);
@@ -114,7 +114,7 @@ public final class Holds {
         return largeSteps.prepare(wave, writes);
     }
 
-    private void take(PreparedStep prepared, List<PendingWrite> writes) {
+    private void take(PreparedStep prepared, List<PendingWrite> writes, List<Key> faulty) {
         largeSteps.dropAll();
         for (PendingWrite write : writes) {
             write.uncover(visibility, batch);
@@ -122,6 +122,7 @@ public final class Holds {
         }
         rows.forgetViews();
         prepared.holdsToTry().forEach(standing::disturb);
+        faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
         stepMaker.publish(writes, settlement.settle(List.of(), holdsOfAStep), prepared);
         checks.noteCollisions(prepared);
         trial.end();
@@ -135,6 +136,8 @@ public final class Holds {
     public final class OnBranch {
         private final Checks checks;
         private final PreparedStep prepared = new PreparedStep(steps.newDraft());
+
+        private final List<Key> leftToHolds = new ArrayList<>(0);
 
         public OnBranch(Rows rows, Visibility visibility) {
             checks = Checks.of(plan, rows, visibility, standing.forReading());
@@ -154,6 +157,7 @@ public final class Holds {
                     branch.pace();
                     prepared.append(address, before, after);
                 });
+                checks.trial().rows().forEach(item -> item.leftToHolds.forEach(child -> leftToHolds.add(child.id)));
                 checks.noteCollisions(prepared);
                 checks.conclude(write.parts(branch), prepared);
             }
@@ -163,7 +167,7 @@ public final class Holds {
         /** After the branch has been merged. */
         public void show(PendingWrite write) {
             ofBranch = null;
-            take(prepared, List.of(write));
+            take(prepared, List.of(write), leftToHolds);
         }
 
         public void drop() {

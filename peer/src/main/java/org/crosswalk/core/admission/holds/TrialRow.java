@@ -30,6 +30,9 @@ final class TrialRow {
 
     boolean isGathered;
 
+    /** The children that an own transaction leaves without a parent here, and is not refused for. */
+    List<Row> leftToHolds = List.of();
+
     TrialRow(Row row, Value @Nullable [] before) {
         this.row = row;
         this.before = before;
@@ -60,6 +63,11 @@ final class TrialRow {
             between.add(now);
         }
         now = values;
+    }
+
+    void leaveToHolds(Row child) {
+        leftToHolds = leftToHolds.isEmpty() ? new ArrayList<>() : leftToHolds;
+        leftToHolds.add(child);
     }
 
     boolean isOnlyGathered() {
