@@ -24,7 +24,7 @@ The sender keeps one stamp for each counted claim in a saying, which is a byte w
 | first version | 8.28 | 1,064 | 273 | 1.38 | 355.34 |
 
 The scans came from every new parent, whose only match is pending. A tally of one transaction is therefore not looked into.
-The price that stays is in a course whose title changes: its ends are one change for each sheet, where they were one in all.
+The price that stays is in a course whose title changes: its ends are one change for each sheet, where they were one in all. `flat -n 20000 fanout` sends 112 bytes for each exam, and sent 60.
 
 ## What it changed in the judge
 

@@ -74,7 +74,7 @@ record Checks(
     /** Ends a trial of some parts that has only been a preparation. */
     void conclude(List<Part> parts, PreparedStep prepared) {
         parts.stream().filter(trial::hasChanged).forEach(prepared::noteChanged);
-        trial.disturbance().disturbForMatches();
+        trial.disturbance().disturbForMatches(_ -> false);
         prepared.holdsToTry().addAll(standing.takeDisturbed());
         trial.end();
     }

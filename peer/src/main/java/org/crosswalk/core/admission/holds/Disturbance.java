@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
@@ -70,13 +71,13 @@ final class Disturbance {
      * For a trial that has no fault left. New matches that were only tried, and are hidden again, disturb nobody. Else each held exam
      * would have all others of its course tried again.
      */
-    void disturbForMatches() {
+    void disturbForMatches(Predicate<Tau> isFollower) {
         Set<TrialRow> gathered = new LinkedHashSet<>();
         Set<Long> slots = new LinkedHashSet<>();
         Set<TrialRow> offered = new LinkedHashSet<>();
         for (Matches each : matches.values()) {
             boolean areMoved = each.end || each.wereHidden != visibility.isHeld(each.writer);
-            if (visibility.isStrict(each.writer)) {
+            if (visibility.isStrict(each.writer) || isFollower.test(each.writer)) {
                 offered.addAll(each.gathered);
             }
             each.gathered.stream().filter(item -> areMoved || item.isChanged()).forEach(gathered::add);
@@ -91,7 +92,7 @@ final class Disturbance {
         offered.forEach(this::disturbThoseHeldFor);
     }
 
-    /** Under {@code strict_order} a transaction is held untried, although its match may be what the first hold lacks. */
+    /** A transaction that follows a hold, as all do under {@code strict_order}, is held untried. Yet its match may be what that hold lacks. */
     private void disturbThoseHeldFor(TrialRow item) {
         standing.disturbReaders(Footprint.slot(item.row.id));
         for (Reference reference : constraints.of(item.row.rel).children()) {

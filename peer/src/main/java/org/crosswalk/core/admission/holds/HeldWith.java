@@ -33,7 +33,7 @@ final class HeldWith {
                     && !event.counted
                     && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
-                            ? followsOwnInsert(row, shown, event, visibility)
+                            ? followsOwnInsert(row, event, visibility)
                             : follows(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility))) {
                 found.add(event.txn);
             }
@@ -60,18 +60,14 @@ final class HeldWith {
                                         && visibility.shows(other));
     }
 
-    private static boolean followsOwnInsert(Row row, State shown, Event event, Visibility visibility) {
+    private static boolean followsOwnInsert(Row row, Event event, Visibility visibility) {
         Tau insert = event.body.birth().txn();
         return event.kind == State.EDIT
                 && !row.rel.isBindings()
                 && insert.origin() == event.txn.origin()
                 && visibility.isHeld(insert)
-                && hasBirth(row.stateAt(event.tau.txn().previous()).live(row.rel), event)
-                && !hasBirth(shown.live(row.rel), event);
-    }
-
-    private static boolean hasBirth(@Nullable Life life, Event event) {
-        return life != null && life.births().has(event.body.birth());
+                && row.stateAt(event.tau.txn().previous()).live(row.rel) instanceof Life life
+                && life.births().has(event.body.birth());
     }
 
     private static boolean isSupport(Event event) {

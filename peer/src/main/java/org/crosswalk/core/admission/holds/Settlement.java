@@ -90,7 +90,9 @@ final class Settlement {
             faults = faults.isEmpty() ? finders.apply(FaultFinder.Purpose.HOLD).first(trial.rows()) : faults;
             if (faults.isEmpty()) {
                 while (tried.size() + needless.size() > 1 && liftNeedless()) {}
-                trial.disturbance().disturbForMatches();
+                trial.disturbance()
+                        .disturbForMatches(writer ->
+                                tried.getOrDefault(writer, List.of()).stream().anyMatch(Fault::isOfFollower));
                 standing.putOffAllBut(mostHolds);
                 isSettled = !standing.isDisturbed();
             } else if (faults.getFirst().isOfFollower()) {
