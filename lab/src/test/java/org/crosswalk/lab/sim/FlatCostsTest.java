@@ -111,6 +111,34 @@ class FlatCostsTest {
         });
     }
 
+    @Test
+    void theStatusIsAskedForAfterALostDiskWithManyCorrectionsAndFills() {
+        Run run = new Run();
+        run.enter(FEW, n -> new Value.Text("C" + n));
+        for (List<Value> exam : run.rows("south", "exam")) {
+            run.commit("south", new Edit.Update(run.table("south", "exam"), exam.subList(0, 2), Map.of(2, number(9))));
+            run.commit(
+                    "south",
+                    new Edit.Update(run.table("south", "course"), exam.subList(1, 2), Map.of(0, exam.getFirst())));
+        }
+        run.cluster.runUntilQuiet();
+        List<List<Value>> exams = run.rows("south", "exam");
+        Host south = run.cluster.host("south");
+        south.wipe();
+        south.start();
+        run.cluster.runFor(30_000);
+        run.cluster.runUntilQuiet();
+        // So that no row is in the heap.
+        south.kill();
+        south.start();
+
+        long before = south.disk().reads();
+        assertThat(south.engine().status().orphans().count()).isZero();
+        assertThat(south.disk().reads() - before).isLessThan(FEW / 4);
+        run.cluster.runUntilQuiet();
+        assertThat(run.rows("south", "exam")).containsExactlyInAnyOrderElementsOf(exams);
+    }
+
     private static void assertThatHoldsAreFlat(int sound) {
         assertFlat(size -> {
             Run run = new Run();

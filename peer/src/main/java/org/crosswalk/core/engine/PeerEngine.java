@@ -358,7 +358,10 @@ public final class PeerEngine implements Engine {
                 core.holds.count() + core.gate.count() + core.delivery.refusals.count(),
                 core.meta.placeholders,
                 explainer().collisions(core.recovery.repeatedRequests()),
-                explainer().orphans(),
+                // During a recovery, own edits are back before their rows.
+                core.meta.isRecovering
+                        ? new Status.Rows(0, List.of())
+                        : explainer().orphans(),
                 core.replay.stopped(),
                 core.delivery.deposits.onOneDisk(),
                 core.delivery.deposits.lostWith(),

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Access {
     /** Whether rules use it, and not only constraints. */
     boolean isWatched;
+    /** Whether it is only asked about the present, so that an item can be taken off it again. */
+    boolean isOfThePresent;
 
     private final Rel rel;
     private final int[] columns;
@@ -112,6 +114,10 @@ public final class Access {
     Value probe(int at, Value value) {
         boolean isPlain = functions.isEmpty() || functions.get(at) == null;
         return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : Rel.comparable(value);
+    }
+
+    public boolean isOfThePresent() {
+        return isOfThePresent;
     }
 
     public boolean isWatched() {

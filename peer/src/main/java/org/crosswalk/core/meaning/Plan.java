@@ -139,6 +139,7 @@ public final class Plan {
         strays.add(bindings.listing(
                 "strays", state -> Binding.lostFills(state).isEmpty() ? List.of() : List.of(Value.NULL)));
         strays.getLast().isWatched = false;
+        strays.getLast().isOfThePresent = true;
         keyedEdits.speaksHere = true;
     }
 

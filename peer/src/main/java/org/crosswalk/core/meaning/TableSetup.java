@@ -52,6 +52,7 @@ final class TableSetup {
         plan.keptCorrections.getLast().isWatched = false;
         plan.strays.add(rel.listing("strays", state -> state.strays(rel).isEmpty() ? List.of() : List.of(Value.NULL)));
         plan.strays.getLast().isWatched = false;
+        plan.strays.getLast().isOfThePresent = true;
     }
 
     private boolean hasOneHeadAtEachPeer(Rel rel) {

@@ -11,7 +11,7 @@ import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Finds rows by a prefix of their key or by an index. An index lists every row that has ever had a value, so callers test what they find. */
+/** Finds rows by a prefix of their key or by an index. An index may list every row that has ever had a value, so callers test what they find. */
 final class Indexes {
     /** The most rows of an entry that is remembered. */
     private static final int SMALL = 16;
@@ -85,13 +85,17 @@ final class Indexes {
         }
     }
 
-    /** Lists the row under the values outside its key that it takes in these states. */
-    void add(Row row, State before, List<State> states) {
+    /** Lists the row under the values outside its key that it takes in these states. Those follow the first that it had, in place of the rest. */
+    void add(Row row, List<State> had, List<State> states) {
         for (Access access : row.rel.accesses) {
+            if (access.isOfThePresent()) {
+                relist(row, access, had.getLast());
+                continue;
+            }
             if (access.number() < 0 || states.isEmpty() || access.isByKeyColumns()) {
                 continue;
             }
-            List<List<Value>> known = access.entries(row.key, before);
+            List<List<Value>> known = access.entries(row.key, had.getFirst());
             for (State state : states) {
                 List<List<Value>> entries = access.entries(row.key, state);
                 for (List<Value> values : entries) {
@@ -101,6 +105,17 @@ final class Indexes {
                 }
                 known = entries;
             }
+        }
+    }
+
+    private void relist(Row row, Access access, State was) {
+        for (List<Value> values : access.entries(row.key, was)) {
+            Key entry = Rows.entry(access, values);
+            found.remove(entry);
+            batch.delete(new Encoder().raw(entry.bytes()).raw(row.id.bytes()));
+        }
+        for (List<Value> values : access.entries(row.key, row.state())) {
+            add(row, access, values);
         }
     }
 

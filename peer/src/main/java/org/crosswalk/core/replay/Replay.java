@@ -181,7 +181,7 @@ public final class Replay {
     private void wake(Row row, int edit, Firing local, Firing remote, Set<Long> ended) {
         Row.Review review = row.review();
         steps += review.has().size();
-        rows.indexes.add(row, review.had().getFirst(), review.has());
+        rows.indexes.add(row, review.had(), review.has());
         Tau from = review.firstNews();
         if (from.equals(Tau.NEVER)) {
             return;

@@ -251,7 +251,7 @@ public final class Rows {
         }
         indexes.add(
                 row,
-                State.EMPTY,
+                List.of(State.EMPTY),
                 row.events.stream().map(event -> row.stateAt(event.tau)).toList());
         for (Access access : row.rel.accesses) {
             if (access.number() >= 0 && access.entryOf(row.key) instanceof List<Value> values) {
