@@ -3,7 +3,9 @@ package org.crosswalk.core.edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -67,18 +69,25 @@ record Permission(@Nullable Rights rights) {
         for (Change change : rights == null ? List.<Change>of() : undo) {
             for (Rel rel : change.rel.isBindings() ? plan.owners : List.of(change.rel)) {
                 Image before = new Tables(plan, rows.present()).row(rel, change.row);
-                checks.add(() -> toTurn(before, new Tables(plan, rows.present()).row(rel, change.row)));
+                checks.add(() -> toTurn(before, new Tables(plan, rows.present()).row(rel, change.row), plan.self));
             }
         }
         return () -> checks.forEach(Runnable::run);
     }
 
-    /** Whoever may insert a row may take that back. */
-    private void toTurn(@Nullable Image before, @Nullable Image after) {
+    /** Whoever may insert a row may take that back, if she may also write what other peers have entered in it. */
+    private void toTurn(@Nullable Image before, @Nullable Image after, int self) {
         if (before != null && after != null) {
             toUpdate(before.rel(), before.values(), after.values(), Set.of());
         } else if (before != null) {
-            toInsert(before.rel(), before.values(), Set.of());
+            Set<Integer> ofOthers = IntStream.range(0, before.rel().width)
+                    .filter(c -> !before.rel().table.columns().get(c).isDropped())
+                    .filter(c -> before.cells().get(c).stream()
+                            .anyMatch(cell -> cell.kind() == Cell.Kind.ENTERED
+                                    && cell.author().origin() != self))
+                    .boxed()
+                    .collect(Collectors.toSet());
+            toInsert(before.rel(), before.values(), ofOthers);
         } else if (after != null) {
             toWriteAllOf(after.rel(), after.values());
         }
