@@ -2,14 +2,10 @@ package org.crosswalk.lab.costs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
-import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +14,22 @@ class OmittedReferenceTest {
     private static final int BATCH = 50;
     private static final Value C = new Value.Text("C");
 
-    private final Network network = network();
-    private final Bench bench = new Bench(network, new byte[32]);
+    private final SmallNetwork peers = new SmallNetwork(
+            Map.of(
+                    "north", "CREATE TABLE exam (student INT PRIMARY KEY, grade TEXT);",
+                    "office", "CREATE TABLE exam (student INT PRIMARY KEY);",
+                    "south", """
+            CREATE TABLE scale (letter TEXT PRIMARY KEY, points INT);
+            CREATE TABLE exam (student INT PRIMARY KEY, grade TEXT NOT NULL REFERENCES scale);
+            """,
+                    "archive", "CREATE TABLE exam (student INT PRIMARY KEY, points INT);"),
+            """
+            mapping graded: north.exam(student: s, grade: g) -> south.exam(student: s, grade: g).
+            mapping booked: office.exam(student: s) -> south.exam(student: s).
+            mapping filed: south.exam(student: s, grade: g), south.scale(letter: g, points: p)
+              -> archive.exam(student: s, points: p).
+            """);
+    private final Bench bench = peers.bench;
 
     @Test
     void anExamCostsTheSameHoweverManyHaveItsLetter() {
@@ -29,7 +39,7 @@ class OmittedReferenceTest {
         scansToEnter(2 * BATCH);
 
         assertThat(scansToEnter(3 * BATCH)).isLessThan(2 * first);
-        assertThat(bench.engine("archive").rows(network.peer("archive").tables().get("exam"), null, 5 * BATCH))
+        assertThat(peers.rows("archive", "exam"))
                 .hasSize(4 * BATCH)
                 .allMatch(exam -> exam.row().getLast().equals(new Value.Int(75)));
     }
@@ -44,33 +54,8 @@ class OmittedReferenceTest {
     }
 
     private void insert(String peer, String table, Value... values) {
-        Map<Integer, Value> cells = new HashMap<>();
-        List.of(values).forEach(value -> cells.put(cells.size(), value));
-        Edit edit = new Edit.Insert(network.peer(peer).tables().get(table), cells);
+        Edit edit = peers.insert(peer, table, values);
         bench.submit(peer, null, List.of(edit), outcome -> assertThat(outcome).isInstanceOf(Outcome.Committed.class));
         bench.settle();
-    }
-
-    private static Network network() {
-        Map<String, String> files = new TreeMap<>(Map.of("mappings/all.map", """
-            mapping graded: north.exam(student: s, grade: g) -> south.exam(student: s, grade: g).
-            mapping booked: office.exam(student: s) -> south.exam(student: s).
-            mapping filed: south.exam(student: s, grade: g), south.scale(letter: g, points: p)
-              -> archive.exam(student: s, points: p).
-            """));
-        Map.of(
-                        "north", "CREATE TABLE exam (student INT PRIMARY KEY, grade TEXT);",
-                        "office", "CREATE TABLE exam (student INT PRIMARY KEY);",
-                        "south", """
-                            CREATE TABLE scale (letter TEXT PRIMARY KEY, points INT);
-                            CREATE TABLE exam (student INT PRIMARY KEY, grade TEXT NOT NULL REFERENCES scale);
-                            """,
-                        "archive", "CREATE TABLE exam (student INT PRIMARY KEY, points INT);")
-                .forEach((peer, schema) -> {
-                    files.put("peers/" + peer + "/schema.sql", schema);
-                    files.put(
-                            "peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%1$s:8001\"".formatted(peer));
-                });
-        return NetworkReader.read(files);
     }
 }

@@ -34,6 +34,8 @@ final class Jobs {
     /** An own transaction with so many changes is answered before its speakers run, which take twice as long as the rest of it. */
     private static final int CHANGES_TO_ANSWER_FIRST = 16;
 
+    private static final int MOST_SLICES_OF_A_TURN = 4;
+
     private final Core core;
     private final Outboxes outboxes;
     private final Pacing pacing = new Pacing();
@@ -130,19 +132,34 @@ final class Jobs {
         return SLICES_AT_ONCE * core.limits.rowsPerSlice();
     }
 
-    /** Gives the jobs that are due a slice in turn, until they have taken the steps of one. Returns whether any was. */
+    /** Gives the jobs that are due a slice in turn, until they have taken the steps of a turn. Returns whether any was. */
     boolean work() {
         boolean hasWorked = !answered.isEmpty();
         answered.forEach(this::giveSlice);
         answered.clear();
-        long until = core.replay.steps() + stepsOfASlice();
+        int slices = slicesOfATurn();
+        long until = core.replay.steps() + (long) slices * stepsOfASlice();
         while (core.replay.steps() < until && due() instanceof Job job) {
             hasWorked = true;
-            if (!giveSlice(job, stepsOfASlice())) {
+            if (!giveSlice(job, stepsOfASlice()) && --slices == 0) {
                 break;
             }
         }
         return hasWorked;
+    }
+
+    /**
+     * One for each own fan-out. Else commits would begin them faster than they end, and all later edits would wait for them.
+     * A wave that rewrites the past gets no more, since hurrying it makes more traffic.
+     */
+    private int slicesOfATurn() {
+        long own = byWave.values().stream()
+                .filter(job -> job.cause.wave().origin() == core.plan.self
+                        && !job.cause.isPaced()
+                        && job.cause.rewrites() == 0)
+                .limit(MOST_SLICES_OF_A_TURN)
+                .count();
+        return Math.max(1, (int) own);
     }
 
     /** Returns whether that was its last. */
