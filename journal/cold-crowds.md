@@ -27,8 +27,15 @@ TLS, tokens and the number of connections were suspected, and do not show in the
 | shares by processor time instead | restarted | 78 / 1,284 | 4.1 | 5.8 |
 | | 3,400/s, three runs | 255-282 / 2,259-7,037 | | 12.8, 16.0, 19.3 |
 | | warm | 42 / 185 | 1.2 | 1.8 |
-FINAL
+| all of it, with 6 to 7.5 million rows | killed at rest, and started in 72 s | 58 / 879 | 4.2 | 5.2 |
+| | warm | 45 / 235 | 1.5 | 2.0 |
+| | 3,400/s; it drained | 551 / 17,465 | 24.1 | 34.8 |
+| | frozen for 15 s; it caught up in some 15 more | 606 / 17,236 | 22.8 | 26.8 |
+
+After all those runs on one network, 7,529,723 rows had 0 differences, and the peers had 20.7 GiB. **Twice the load is still void here.**
 Several lines have more than one change, so **what each of those gains by itself is not known**. A commit's own mean time fell from 38 to 11 ms with clients first.
+In these runs a transaction of 16 changes was answered before its speakers ran. That queues it a turn later, and `BacklogTest` found an origin with sheets of 20 to be 12,580 rows behind, where 12,500 are allowed.
+So few changes gain some 6 ms, about what the further turn takes. The limit is now 40, which has not been measured.
 
 **Compiling at the start.** The class cache of JDK 25 records what was compiled in the rehearsal, but compiles it ahead only with the experimental `AOTCompileEagerly`, and only once every class that a method needs is initialised.
 So the rehearsal lists its classes, and a peer initialises them. Under the first load the compilers then took 0.4 cores of 11, and not 4.4. All at once that cost 3.9 s of compiling at a start, because the JVM searches its whole queue for each method; fifty classes at a time it costs 2.5, against 1.6 before.

@@ -31,8 +31,11 @@ final class Jobs {
     /** Enough for the speakers of the changed rows themselves. */
     private static final int STEPS_FOR_A_CHANGE = 6;
 
-    /** An own transaction with so many changes is answered before its speakers run, which take twice as long as the rest of it. */
-    private static final int CHANGES_TO_ANSWER_FIRST = 16;
+    /**
+     * An own transaction with so many changes is answered before its speakers run, which take twice as long as the rest of it. A smaller
+     * one would lose as much by the further turn and sync as its answer gains.
+     */
+    private static final int CHANGES_TO_ANSWER_FIRST = 40;
 
     private static final int MOST_SLICES_OF_A_TURN = 4;
 
