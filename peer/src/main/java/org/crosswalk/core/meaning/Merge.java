@@ -89,7 +89,9 @@ final class Merge {
             }
             for (Claim patch : part.life().patches) {
                 Cell said = patch.cell(column);
-                if (said != null && (!patch.is(Claim.LATE) || countsLate(said, part, parts, isOwn))) {
+                if (said != null
+                        && (!patch.is(Claim.LATE)
+                                || countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column)))) {
                     hear(rel, said, cells);
                 }
             }
@@ -223,6 +225,14 @@ final class Merge {
                         .anyMatch(reference -> reference.columns().contains(position)
                                 && reference.parent().equals(rel.table.name()));
         return here.with(isOwnParent ? key.getFirst() : rel.blank(position, key), Cell.Kind.PLACEHOLDER);
+    }
+
+    /** Whether a support has brought a later word by the same route, as another child does of its parent. */
+    private static boolean isSaidAgain(Cell late, Image.Piece part, int column) {
+        return part.life().statements.stream()
+                .anyMatch(support -> support.claim().cell(column) instanceof Cell said
+                        && said.route().equals(late.route())
+                        && said.age().isAfter(late.age()));
     }
 
     /** A ghost's correction counts in its row, and its other values in one that was entered here. What it says of an earlier key does not. */
