@@ -74,13 +74,15 @@ public final class Recursion {
         paced.or(deducing);
     }
 
+    /** A head that makes a key of a value of its own table does find a new row. */
     private void noteTwins(Target target) {
         List<Integer> key = target.atom.table().key();
         for (Term one : target.atom.terms()) {
             for (Term other : target.atom.terms()) {
                 if (key.contains(one.column())
                         && !key.contains(other.column())
-                        && one.value().equals(other.value())) {
+                        && one.value().equals(other.value())
+                        && !(target.rule.tables[target.anchor] == target.table && isKeyedByAValue(target))) {
                     List<Column> pair = List.of(
                             new Column(target.table, one.column(), true),
                             new Column(target.table, other.column(), false));
