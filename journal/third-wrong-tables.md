@@ -16,6 +16,8 @@
 | An operand was NULL | A corrected total left home, or never got there | A return that cannot be computed leaves the last one standing |
 | Only deductions joined a merged row under each spelling | An equality took its own reason away, and flipped until it was stopped | All rules do |
 | A variable stood twice in a body atom | `t(x, x) -> t(x, x)` kept its own value alive | The value is an echo if either cell is |
+| A doubt ended when the last reason for its equality had gone | What had rested on the equality brought it back for good | It lasts until the reasons have been the same for 12 rounds |
+| A speaker did not note that it had asked its memory; equal claims came with and without a member | Tables differed from the sequential run | Both invariants are restored |
 
 ## Networks that never came to rest
 
@@ -39,9 +41,22 @@
 Half of the failures were results that the promises ask for, and that the judge could not explain, since it does not see hidden rows. It now accepts the loser when the winner's row is deleted or its cell cleared,
 and a value that a later insert brings back into a NULL. Each allowance needs that value to have been typed, shown or offered in that cell.
 
+## Where it stands
+
+| judge | format 10 | now |
+|---|---|---|
+| `properties` | 20 of 4,400 from 200000 | 8 of 4,400 from 500000, with the judge's new allowances. One of the 8 was mended afterwards |
+| `chase --invent --keys --uniques` | 2 of 2,000 from 50000 | 0 of 1,000 from 100000. Two longer runs did not end in their time. Of their failures 70930, 71259, 71732, 71874, 90210 and 91453 are left, and the three of those that we tried on format 10 fail there too |
+| `serial --edits 100`, 300 from 80000 | 7 runaways and 1 needless hold in the 298 that ended | 8 runaways |
+
+Most failures of `properties` that are left delete a copy and then use its key again, or undo an edit that had let another's value through. A ring of three campuses with ids of their own, which is not among its networks, failed 13 of 1,000 seeds.
+
+Runaways are not of the meaning. With a limit of 300 kB an edit, seeds 7148, 7165, 50032 and 61127 come to rest after 1 to 3.4 MB, where one transaction at a time sends 78 to 150 kB. Seed 30011 had not ended after ten minutes, and was then in admission.
+
 ## Stores of format 10
 
 No record changes. The first two rules lie in what the editor logs, so old logs keep their meaning. For the others, a row that was wrong stays so until its next edit, when its speaker sends the difference.
+An id that a recursion has invented for an invented row gets another name then.
 Stepping every speaker at the upgrade would cost as much as a change of trust, for a handful of rows.
 
 ## Two copies that generate ids
