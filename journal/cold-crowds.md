@@ -56,6 +56,18 @@ A session may move its own niceness between 0 and 19, so each peer now sets it f
 
 Huge pages and the 24 MiB were taken. The scheduler's slice was not: at 3,400/s, slices of 0.7, 2.8 and 15 ms gave 915, 830 and 791 µs a derived row, but at 1,700/s the long one took the acknowledgement's p99 from 185 to 260 ms, and `SCHED_BATCH` to 281.
 
+## On a quiet machine
+300 peers on 32 cores, a million rows, and 5,000 edits/s for 40 s straight after the load; three runs each, in turn.
+
+| | before | 08c6b91c |
+|---|---|---|
+| slowest, from when due | 21 to 30 s, void | 3.0 to 3.2 s |
+| acknowledged, p50 and p99 | | 41 to 47 ms, and **490 to 817 ms** |
+| shown, p99 | | 1.41 to 1.46 s |
+| all answer after | | 92 to 113 s |
+
+The peers used 24.5 cores and 49 GiB.
+
 ## The roofline
 Three rates at full size, before these changes, fit **1.7 ms a turn and 0.56 ms a changed row** on the engines' threads. An edit changes 4.5 rows. The same threads take 0.10 ms a row in a load, where a turn has sixty.
 
