@@ -11,9 +11,12 @@ A link had one queue. So the edits that a returning campus only passes on waited
 | **Number a backlog with gaps, and put a live message into the first gap** | The receiver is unchanged, since it always took any rising series. So are stored queues |
 
 Changes commute, but a speaker that runs on half a timeline says things that it must take back, and a count can fall below zero. So a message passes only if the backlog has nothing of its origin, and starts, ends or rewrites none of its statements.
-I first meant to keep that in the heap. Ranges of stamps by origin would have stopped every correction of an old row, and a Bloom filter of a fixed size fills up. It is now a record for each origin, and for each *old* row that comes or goes.
+I first meant to keep that in the heap. Ranges of stamps by origin would have stopped every correction of an old row, and a Bloom filter of a fixed size fills up. It is now a record for each origin and transaction, and for each *old* row that comes or goes.
 
-Once one message of an origin has had to queue, its later ones follow it. So a correction of a row that the backlog brings still holds up its origin on that link.
+**The first build passed its own test, and gained nothing in `stalls`**: the live exam repeats a course that the backlog repeats too, and so counted as dependent. I first blamed the order in which links come back, and then an unsettled course; both are
+handled now, and neither was the cause. With further matches let through, the slowest edit behind 300 sheets took 6.6 s instead of 29.1 s. Each is one run on crowded cores, in which the backlog took 21 and 29 s.
+
+Once one message of an origin has had to queue, its later ones follow it. So a correction of a row that the backlog brings, or a delete from one of its courses, still holds up its origin on that link.
 
 **A wrong assumption** was that a neighbour has taken nothing beyond what this connection has sent. One that recovers keeps its inbox across connections. The simulator found that as a count that never reached zero; it could also have dropped a passing message as a repetition.
 

@@ -73,3 +73,15 @@ Any change of timing gives a seed another run, so the numbers name cases only fo
 - A peer that restarts while it passes a repair on forgets which waves that waits for.
 - A repair is not done until every neighbour has answered its last message. If one leaves just then, the waves that went into the repair stay stuck until it returns.
 - The bound on rounds among peers that recover together is argued, and not proved.
+
+## The largest campus
+`week --rate 300 --seconds 480 --lose-disk` ran once, on the 12 peers and 9.9 million rows that [a laptop's two million edits](third-backlogs.md) had left, all of which had passed the wiped campus. The cores were crowded.
+It was ready 645 s after it answered, and its process had up to 1.9 GB, with a heap of at most 2 GB. Its held transactions took some four minutes more to show.
+
+| phase | about | seen in samples |
+|---|---|---|
+| gathering | 6 minutes | Both ends spent 40% of their time in syncs, one for each slice. A recovery that is cut short begins anew, so most are needless |
+| speaking | 3.5 minutes | A fifth is striking off hashes, which are read at random. A tenth is listing the open waves again for each message |
+| the last turn | 1 minute | It runs all edits again that came meanwhile, from the heap. The process grew from 0.7 GB here |
+
+Two minutes would need that each row costs 60 µs in all, which is less than one step of its speaker takes today.

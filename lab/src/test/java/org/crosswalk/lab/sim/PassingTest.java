@@ -10,6 +10,7 @@ import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,18 @@ class PassingTest {
         assertThat(shows(BACKLOG / 2)).isFalse();
         cluster.runUntilQuiet();
         assertThat(cluster.host("registry").tables().rows("exam")).hasSize(BACKLOG + 1);
+    }
+
+    @Test
+    void soDoesOneThatComesBeforeTheRegistryIsBack() {
+        cluster.host("registry").setOffline(true);
+        cluster.commit("office", null, List.of(insert(exams("office"), BACKLOG)));
+        cluster.runFor(2_000);
+
+        cluster.host("registry").setOffline(false);
+
+        assertThat(cluster.runUntil(() -> shows(BACKLOG), 10_000)).isTrue();
+        assertThat(shows(BACKLOG / 2)).isFalse();
     }
 
     private boolean shows(int id) {

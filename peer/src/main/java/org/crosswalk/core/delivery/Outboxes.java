@@ -76,7 +76,7 @@ public final class Outboxes {
         this.pages = pages;
         this.clockMs = clockMs;
         trees = new Trees(batch, links, clockMs);
-        order = new QueueOrder(plan, batch, pages);
+        order = new QueueOrder(plan, batch);
         sealer = new Sealer(self, isLaptop, batch, meta, links, pages, deposits);
         answers = new Answers(plan, isLaptop, batch, meta, links, pages, trees, sealer);
         repetitions = new Repetitions(trees, answers::review);
@@ -357,7 +357,7 @@ public final class Outboxes {
 
     /** A connection begins, and the neighbour has taken this much. */
     void restart(Link link, long taken) {
-        boolean isFirst = link.window.sent() == 0;
+        boolean isFirst = !link.window.hasBegun();
         link.window.restartAfter(taken);
         link.unsent = link.entryCount;
         trees.scan(link, 0, (seq, _) -> {

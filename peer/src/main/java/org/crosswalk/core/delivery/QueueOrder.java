@@ -23,14 +23,15 @@ final class QueueOrder {
     /** Only messages with a multiple of this can be passed. */
     static final int SPACING = 256;
 
+    /** What was under way when the link fell behind is at the backlog's head, and must not send its origin to the end. */
+    private static final int GAPS_TRIED = 4;
+
     private final Plan plan;
     private final Batch batch;
-    private final Pages pages;
 
-    QueueOrder(Plan plan, Batch batch, Pages pages) {
+    QueueOrder(Plan plan, Batch batch) {
         this.plan = plan;
         this.batch = batch;
-        this.pages = pages;
     }
 
     static boolean mayBePassed(long seq) {
@@ -52,9 +53,11 @@ final class QueueOrder {
             return link.lastInOrder;
         }
         long gap = nextInOrder(Math.max(Math.max(link.window.sent(), link.lastInOrder), link.lastVoid));
-        if (link.isGreeted && !link.isRecovering && gap < link.lastSeq && mayGoAt(link, gap, message)) {
-            link.lastInOrder = gap;
-            return gap;
+        for (int tried = 0; tried < GAPS_TRIED && isFree(link, gap); tried++, gap = nextOfBacklog(gap) + 1) {
+            if (mayGoAt(link, gap, message)) {
+                link.lastInOrder = gap;
+                return gap;
+            }
         }
         long seq = nextOfBacklog(link.lastSeq);
         topics(message).forEach(topic -> batch.put(key(link, topic), new Encoder().number(seq)));
@@ -68,17 +71,28 @@ final class QueueOrder {
                 .forEach(topic -> batch.delete(key(link, topic)));
     }
 
+    /**
+     * A campus's links come back one by one, so a few messages may pass before the hello. Not after a start: the neighbour may have taken
+     * any of the queue.
+     */
+    private static boolean isFree(Link link, long gap) {
+        long sent = link.window.sent();
+        return !link.isRecovering
+                && gap < link.lastSeq
+                && (link.isGreeted || (link.window.hasBegun() && gap < sent + GAPS_TRIED * SPACING));
+    }
+
     private static boolean isOrdinary(Message message) {
         return !message.is(Message.REPAIR | Message.CREDIT)
                 && !Message.isPaced(message.flags())
                 && !message.wave().isEdition();
     }
 
-    /** The rows that a transaction has entered itself go by its origin. */
+    /** The rows that a transaction has entered itself go by that. */
     private LongStream topics(Message message) {
         Tau wave = message.wave();
         return LongStream.concat(
-                LongStream.of(wave.origin()),
+                LongStream.of(wave.origin(), transaction(wave)),
                 message.changes().stream()
                         .filter(change -> !change.tau.isOfSameTxn(wave)
                                 || (change.kind != State.CHANGE
@@ -89,15 +103,18 @@ final class QueueOrder {
     private boolean mayGoAt(Link link, long seq, Message message) {
         return !isQueuedAfter(link, seq, message.wave().origin())
                 && message.changes().stream()
-                        .noneMatch(change -> mayBeQueuedAfter(link, seq, change.tau.txn())
-                                || mayBeQueuedAfter(link, seq, birth(change).txn())
-                                || isQueuedAfter(link, seq, statement(change)));
+                        .noneMatch(change -> isQueuedAfter(link, seq, transaction(change.tau))
+                                || isQueuedAfter(link, seq, transaction(birth(change)))
+                                || (!isFurtherMatch(change) && isQueuedAfter(link, seq, statement(change))));
     }
 
-    private boolean mayBeQueuedAfter(Link link, long seq, Tau txn) {
-        return txn.clock() > 1
-                && (!pages.isSealed(txn) || pages.isStuck(txn))
-                && isQueuedAfter(link, seq, txn.origin());
+    /** All children of a parent repeat it, in any order. */
+    private static boolean isFurtherMatch(Change change) {
+        return change.kind == Change.COUNT && change.count > 0;
+    }
+
+    private static long transaction(Tau tau) {
+        return Rel.hash(new Encoder().tau(tau.txn()).toBytes());
     }
 
     private boolean isQueuedAfter(Link link, long seq, long topic) {
@@ -108,7 +125,7 @@ final class QueueOrder {
         return change.body.birth().isSome() ? change.body.birth() : change.body.member();
     }
 
-    /** Each match of a gathered claim is a statement of its own. */
+    /** Each member of a gathered claim is a statement of its own. */
     private long statement(Change change) {
         return Rel.hash(new Encoder()
                 .value(plan.tagOfAddress(change.row))

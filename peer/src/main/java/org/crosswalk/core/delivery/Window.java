@@ -12,9 +12,15 @@ final class Window {
     /** Those of them that a wave has waited for. */
     private final Deque<Entry> awaited = new ArrayDeque<>();
 
+    private boolean hasBegun;
     private long sent;
     private int untakenBytes;
     private int unanswered;
+
+    /** Whether there has been a connection since this peer started. */
+    boolean hasBegun() {
+        return hasBegun;
+    }
 
     /** The last message that need not be sent. */
     long sent() {
@@ -40,6 +46,7 @@ final class Window {
     }
 
     void restartAfter(long taken) {
+        hasBegun = true;
         sent = taken;
         untaken.clear();
         awaited.clear();
