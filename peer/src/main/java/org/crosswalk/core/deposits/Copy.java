@@ -15,7 +15,7 @@ final class Copy {
     private static final int MOST_UNCONFIRMED_BYTES = 1 << 20;
 
     /** On a new connection, which on a poor line may not last for a large frame. The window grows by what is confirmed. */
-    private static final int FIRST_WINDOW_BYTES = 8 << 10;
+    private static final int FIRST_WINDOW_BYTES = 12 << 10;
 
     private record Sent(Tau stamp, int bytes, long atMs) {}
 
