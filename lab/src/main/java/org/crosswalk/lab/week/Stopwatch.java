@@ -15,15 +15,24 @@ final class Stopwatch {
 
     private final Map<String, List<Double>> seconds = new LinkedHashMap<>();
 
+    private final Report report;
+
+    Stopwatch(Report report) {
+        this.report = report;
+    }
+
     <T> T time(String name, Job<T> job) throws IOException, InterruptedException {
         long start = System.nanoTime();
         T result = job.run();
-        seconds.computeIfAbsent(name, _ -> new ArrayList<>()).add(Report.secondsSince(start));
+        double taken = Report.secondsSince(start);
+        seconds.computeIfAbsent(name, _ -> new ArrayList<>()).add(taken);
+        report.figure(name, String.format(Locale.ROOT, "%7.3f s", taken));
         return result;
     }
 
     /** Prints each one's median and range. */
-    void report(Report report) {
+    void summarize() {
+        report.heading("Medians, with ranges");
         seconds.forEach((name, times) -> {
             times.sort(null);
             report.figure(

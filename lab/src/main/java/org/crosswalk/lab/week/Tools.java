@@ -29,7 +29,7 @@ final class Tools {
     private final Rows rows;
     private final PeerClient client;
     private final Report report;
-    private final Stopwatch watch = new Stopwatch();
+    private final Stopwatch watch;
     private final String peer;
     private final long exams;
     /** The visitor with a grade on whose route this campus comes latest. */
@@ -38,6 +38,7 @@ final class Tools {
     Tools(Site site, Registers registers, Peers peers, Report report) {
         this.site = site;
         this.report = report;
+        watch = new Stopwatch(report);
         rows = new Rows(registers, registers.consortium.campus(Consortium.LARGEST));
         client = peers.at(Consortium.LARGEST);
         peer = rows.campus().name();
@@ -51,17 +52,14 @@ final class Tools {
     }
 
     void time() throws IOException, InterruptedException {
-        try {
-            for (int round = 0; round < ROUNDS; round++) {
-                console();
-                read();
-                copy();
-                edit();
-            }
-            apply();
-        } finally {
-            watch.report(report);
+        for (int round = 0; round < ROUNDS; round++) {
+            console();
+            read();
+            copy();
+            edit();
         }
+        apply();
+        watch.summarize();
     }
 
     private void console() throws IOException, InterruptedException {
