@@ -17,7 +17,11 @@ Our guess, not tested, is the job's record: it lists 1.5 million keys in one val
 
 ## The console's filter
 
-A filter that matches nothing called into Java twice for each cell, and took 7.9 s. SQLite now rules out texts in ASCII that lack the word.
+A filter that matches nothing called into Java twice for each cell, and took 7.9 s. SQLite now rules out texts in ASCII that lack the word, and it takes 2.9 s.
+
+## `import`
+
+The first run took 30 s for 80,302 exams, straight after the load. Later runs, on a later build and a busier machine, took 28 and 57 s for 20,000. We did not find out which of the two changes did that.
 
 ## Real ids under load
 
