@@ -13,7 +13,7 @@ A text that replaced a dropped one took over its whole time, so that the rows wh
 No text runs between a drop and its undoing. A target's delete of a row whose past has gone is now kept, in case the row comes back.
 `serial --edits 100 --changes 6 --as-if-always --kinds DROP,ALTER,ADD,RETIRE_DROP` on seeds 7000 to 7099 ended as if the last definition had always been in force, before and after. Seed 7043 lacked a ghost's patch in both.
 
-**Left.** One text cannot select the union of several. A mapping that replaces two at once still takes over their whole time.
+**Left.** A retired peer that is put back gets no break: under a held regrade its row came back without a letter, and was held with all that followed. One text cannot select the union of several. A mapping that replaces two at once still takes over their whole time.
 
 ## A neighbour in another's name
 

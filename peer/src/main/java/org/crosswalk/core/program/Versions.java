@@ -62,11 +62,27 @@ final class Versions {
         boolean keepsRows = edition.edition() != null && edition.edition().keepsRows();
         List<Ends> changed = new ArrayList<>();
         byEnds.forEach((ends, versions) -> {
+            if (edition.edition() != null
+                    && !edition.edition().earlier().peers().keySet().containsAll(List.of(ends.source, ends.target))) {
+                written.getOrDefault(ends, List.of()).forEach(mapping -> bridge(mapping, edition.since()));
+            }
             if (follow(versions, written.getOrDefault(ends, List.of()), edition.since(), keepsRows)) {
                 changed.add(ends);
             }
         });
         return changed;
+    }
+
+    /** A peer that is put back recovers as after a lost disk. So its rows have no break, which would take the old values from under its holds. */
+    private void bridge(Mapping mapping, Tau stamp) {
+        List<Version> former = lastDropped.get(numbers.get(Name.of(mapping)));
+        if (!former.isEmpty()) {
+            Version last =
+                    former.stream().max(Comparator.comparing(Version::from)).orElseThrow();
+            former.set(
+                    former.indexOf(last),
+                    new Version(last.number(), last.mapping(), last.added(), last.from(), stamp, last.fate()));
+        }
     }
 
     /** A mapping that has only been renamed keeps its number too. */
