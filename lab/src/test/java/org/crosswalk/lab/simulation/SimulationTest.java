@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     /** Lost disks and the staged features have tests of their own, and long histories take too long. */
@@ -112,7 +111,6 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedToFail("cycles that invent ids take more than the usual work")
     void rankedCyclesThatInventIdsEndInTime() {
         rareCasesKeepEveryPromise(7016572);
     }
