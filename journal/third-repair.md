@@ -75,8 +75,11 @@ Any change of timing gives a seed another run, so the numbers name cases only fo
 - The bound on rounds among peers that recover together is argued, and not proved.
 
 ## The largest campus
-`week --rate 300 --seconds 480 --lose-disk` ran once, on the 12 peers and 9.9 million rows that [a laptop's two million edits](third-backlogs.md) had left, all of which had passed the wiped campus. The cores were crowded.
-It was ready 645 s after it answered, and its process had up to 1.9 GB, with a heap of at most 2 GB. Its held transactions took some four minutes more to show.
+`week --rate 300 --seconds 480 --lose-disk` ran once, on the 12 peers and 9.9 million rows that [a laptop's two million edits](third-backlogs.md) had left. The cores were crowded.
+It was ready 645 s after it answered, and its process had up to 1.9 GB, with a heap of at most 2 GB. It had 1.57 million rows. Its held transactions took some four minutes more to show.
+
+**The run was void.** It lacked `--audit`, so what came with the first read counted as never shown. And the check found 1,080 differences in 10.5 million rows. Those that it listed are older editions of the catalogue.
+The driver had gone on editing that at the wiped campus, and its retries were probably committed in another order. That is not verified.
 
 | phase | about | seen in samples |
 |---|---|---|

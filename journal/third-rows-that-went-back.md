@@ -13,6 +13,8 @@
 For the first I weighed two rules in the gate. One keeps a transaction back if a waiting one touches its parent, which leaves `UNIQUE` open. The other frees a waiting transaction only with its successor, so one absent peer's holds would last as long as another's.
 Only the trial of the constraints knows whether the state in between does harm.
 
+My first rule held the outdated one even if it had long shown, and so brought deleted rows back (seeds 1014 and 1350 of a later build). I had rerun only the seeds that had failed. Now only the row that has just changed is blamed in this way.
+
 The last cure reverses [an earlier choice](third-first-read.md), and can keep a recovered campus down for as long as another is away. But a time-out may not decide what a read shows.
 
 ## Open

@@ -126,9 +126,9 @@ final class FaultFinder {
         Tau weakest = Tau.NONE;
         for (Row rival : purpose == Purpose.HOLD ? rivals : List.<Row>of()) {
             Tau claimant = blame.claimant(rival, unique.columns());
-            Tau weaker = blame.isOutdatedFor(rival, claimant, weakest)
+            Tau weaker = rival.equals(changed) && blame.isOutdatedFor(rival, claimant, weakest)
                     ? claimant
-                    : blame.isOutdatedFor(loser, weakest, claimant)
+                    : loser.equals(changed) && blame.isOutdatedFor(loser, weakest, claimant)
                             ? weakest
                             : blame.weaker(rival.rel, weakest, claimant);
             loser = weaker.equals(weakest) ? loser : rival;
@@ -175,7 +175,7 @@ final class FaultFinder {
                 if (purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference)) {
                     item.leaveToHolds(item.row);
                 } else {
-                    faults.add(missingParent(item.row, reference, values));
+                    faults.add(missingParent(item.row, reference, values, true));
                 }
             }
         }
@@ -190,14 +190,15 @@ final class FaultFinder {
                     if (purpose.isOwn() && isOnlyEcho(child, item.row)) {
                         item.leaveToHolds(child);
                     } else {
-                        faults.add(missingParent(child, reference, values));
+                        faults.add(missingParent(child, reference, values, false));
                     }
                 }
             }
         }
     }
 
-    private Fault missingParent(Row child, Reference reference, Value[] values) {
+    /** Only the row that has just changed is blamed for being outdated: readers may have seen the other. */
+    private Fault missingParent(Row child, Reference reference, Value[] values, boolean isChildNew) {
         String message = "a row of " + child.rel.table.title() + " refers to "
                 + reference.parent().describe(values) + ", which would not exist";
         if (purpose != Purpose.HOLD) {
@@ -207,9 +208,9 @@ final class FaultFinder {
         List<Row> weighed = new ArrayList<>(blame.items(child, reference.child().columns()));
         for (Row former : blame.formerParents(reference.parent(), values)) {
             Tau remover = blame.writer(former, reference.parent().columns());
-            if (blame.isOutdatedFor(former, remover, culprit)) {
+            if (!isChildNew && blame.isOutdatedFor(former, remover, culprit)) {
                 culprit = remover;
-            } else if (!blame.isOutdatedFor(child, culprit, remover)) {
+            } else if (!isChildNew || !blame.isOutdatedFor(child, culprit, remover)) {
                 culprit = blame.worse(culprit, remover);
             }
             weighed.add(former);
