@@ -41,6 +41,8 @@ Single runs. Other work shared the disk, and in the runs of 300 took up to nine 
 
 **The wrong guess** was that direct writes, which the throttle lets pass, would be enough. In that last run nine tenths of the wait were in the throttle or for the inode's block.
 Without a journal ext4 writes a file's new time at each `fdatasync`. Blocks that were overwritten in place need only the flush, and a sync of the unchanged folder gives that: traced, 100 of them made 101 writes, 101 flushes and 1 write of an inode, against 105.
+A second reader found two ways in which that would have lost acknowledged edits. ext4 takes `O_DIRECT` and still buffers in an encrypted folder, and the JDK can name a file system that another is mounted over.
+So the folder is used only if the device's number matches, and the file's first write has left nothing in the page cache. Neither case was reproduced.
 This rests on how ext4 is built and not on POSIX, so it is done only there. `DisksTest` cuts the power of such a file system, and counts its flushes.
 
 **The second wrong guess** was that the syncs after the file had grown were what remained. A busy log now zeroes its segment at once; that gain was not measured.

@@ -1,6 +1,7 @@
 package org.crosswalk.lab.week;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 
 /** The largest campus loses its disk under load. It must run on this machine. */
@@ -14,7 +15,7 @@ final class DiskLoss implements Trouble {
     DiskLoss(Stage stage) {
         this.stage = stage;
         campus = stage.registers().consortium.campus(Consortium.LARGEST);
-        recovery = new FutureTask<>(() -> Mishaps.wipe(stage, campus));
+        recovery = new FutureTask<>(() -> Mishaps.wipe(stage, campus, Duration.ofMinutes(15)));
     }
 
     @Override

@@ -19,7 +19,7 @@ final class Mishaps implements Trouble {
         OFFLINE
     }
 
-    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(30);
+    private static final Duration LONGEST_RECOVERY = Duration.ofSeconds(90);
 
     private final Stage stage;
     private final Duration length;
@@ -63,7 +63,7 @@ final class Mishaps implements Trouble {
     private void inflict(Mishap mishap, Campus campus) throws IOException, InterruptedException {
         PeerClient client = stage.peers().at(campus.index());
         switch (mishap) {
-            case WIPE -> wipe(stage, campus);
+            case WIPE -> wipe(stage, campus, LONGEST_RECOVERY);
             case KILL -> {
                 stage.site().kill(campus);
                 Thread.sleep(length);
@@ -83,7 +83,7 @@ final class Mishaps implements Trouble {
     }
 
     /** Returns how many nanoseconds it took from the start on an empty disk until the campus served again. */
-    static long wipe(Stage stage, Campus campus) throws IOException, InterruptedException {
+    static long wipe(Stage stage, Campus campus, Duration longest) throws IOException, InterruptedException {
         PeerClient client = stage.peers().at(campus.index());
         // Its clerks have stopped, so from now on nothing may be lost, and the model stays right.
         stage.sender().awaitAnswers();
@@ -96,7 +96,7 @@ final class Mishaps implements Trouble {
         stage.site().up();
         Patience.await(
                 campus.name() + " has recovered",
-                LONGEST_RECOVERY,
+                longest,
                 () -> client.status().state().equals("ready"));
         return System.nanoTime() - startNanos;
     }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -22,16 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class Blocks implements AutoCloseable {
     static final int BYTES = 4096;
 
+    private final Path path;
     private final FileChannel file;
-    private final FileChannel forOverwrites;
+    private FileChannel forOverwrites;
     private long size;
     private long syncedSize;
 
     Blocks(Path path) throws IOException {
+        this.path = path.toAbsolutePath();
         Path folder = path.toAbsolutePath().resolveSibling("");
         FileChannel direct = openDirectly(path, folder);
         file = direct != null ? direct : FileChannel.open(path, CREATE, WRITE);
-        forOverwrites = direct != null && isExt4WithoutJournal(folder) ? FileChannel.open(folder) : file;
+        forOverwrites = file;
     }
 
     private static @Nullable FileChannel openDirectly(Path path, Path folder) {
@@ -51,9 +54,11 @@ final class Blocks implements AutoCloseable {
     static boolean isExt4WithoutJournal(Path folder) {
         try {
             FileStore disk = Files.getFileStore(folder);
-            Path device = Path.of(disk.name()).toRealPath().getFileName();
+            Path device = Path.of(disk.name()).toRealPath();
+            // The store may be one that another is mounted over.
             return disk.type().equals("ext4")
-                    && Files.readString(Path.of("/sys/fs/ext4/" + device, "journal_task"))
+                    && Files.getAttribute(folder, "unix:dev").equals(Files.getAttribute(device, "unix:rdev"))
+                    && Files.readString(Path.of("/sys/fs/ext4/" + device.getFileName(), "journal_task"))
                             .startsWith("<none>");
         } catch (IOException _) {
             return false;
@@ -78,8 +83,19 @@ final class Blocks implements AutoCloseable {
     }
 
     void sync() throws IOException {
+        if (syncedSize == 0 && size > 0 && isExt4WithoutJournal(path.resolveSibling("")) && !isCached(path)) {
+            forOverwrites = FileChannel.open(path.resolveSibling(""));
+        }
         (size == syncedSize ? forOverwrites : file).force(false);
         syncedSize = size;
+    }
+
+    /** Where ext4 cannot write directly, as in an encrypted folder, it uses the cache without a word. Only the file's own sync writes that. */
+    static boolean isCached(Path written) throws IOException {
+        try (FileChannel reading = FileChannel.open(written);
+                Arena arena = Arena.ofConfined()) {
+            return reading.map(FileChannel.MapMode.READ_ONLY, 0, BYTES, arena).isLoaded();
+        }
     }
 
     @Override

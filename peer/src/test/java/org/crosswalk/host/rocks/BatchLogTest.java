@@ -144,7 +144,8 @@ class BatchLogTest {
                 .filter(path -> path != null && path.startsWith(folder.toString()))
                 .toList();
         Path flushesMark = Blocks.isExt4WithoutJournal(folder) ? folder : mark;
-        if (!synced.equals(List.of(segments().getLast().toString(), flushesMark.toString()))) {
+        String log = segments().getLast().toString();
+        if (!synced.equals(List.of(log, mark.toString())) && !synced.equals(List.of(log, flushesMark.toString()))) {
             Files.write(mark, before);
         }
         RocksStoreTest.flipByte(segments().getLast(), 30);
@@ -165,6 +166,12 @@ class BatchLogTest {
         Arrays.fill(bytes, Blocks.BYTES, 2 * Blocks.BYTES, (byte) 0);
         Files.write(segments().getLast(), bytes);
         assertThat(batchesKept()).isEqualTo(3);
+    }
+
+    @Test
+    void aWriteThroughTheCacheIsNotTakenForADirectOne() throws IOException {
+        assertThat(Blocks.isCached(Files.write(folder.resolve("buffered"), new byte[Blocks.BYTES])))
+                .isTrue();
     }
 
     @Test
