@@ -38,6 +38,30 @@ One page for each key decision: the problem, what was tried, what failed, and wh
 | [tracing-from-sayings](tracing-from-sayings.md) | `why` and `arrived` from what was sent |
 | [changing-columns](changing-columns.md) | widening, renaming and dropping in place |
 | [a-host-for-300-peers](a-host-for-300-peers.md) | the tick, the copy for SQL and the hubs' heaps |
+| [checking-a-neighbour](checking-a-neighbour.md) | checking a neighbour's constants and origins |
+| [cold-crowds](cold-crowds.md) | cold crowds, and who goes first |
+| [history](history.md) | history from the timelines |
+| [people-and-rights](people-and-rights.md) | people and rights |
+| [planning-3000-peers](planning-3000-peers.md) | planning a network of 3,000 peers |
+| [postgres-attach](postgres-attach.md) | attaching a campus's PostgreSQL |
+| [rights-of-laptops](rights-of-laptops.md) | a laptop's rights, enforced by its campus |
+| [sheets-without-ids](sheets-without-ids.md) | sheets without ids |
+| [status-after-a-lost-disk](status-after-a-lost-disk.md) | the status after a lost disk |
+| [surrogate-week](surrogate-week.md) | the surrogate week |
+| [syncs-of-a-crowd](syncs-of-a-crowd.md) | the syncs of 300 peers on one disk |
+| [third-backlogs](third-backlogs.md) | backlogs: who passes them, and how fast they go |
+| [third-cost-of-a-row](third-cost-of-a-row.md) | what a derived row costs in the third core |
+| [third-held-parents](third-held-parents.md) | parents that have ended for mappings, and not for readers |
+| [third-holds-of-one-course](third-holds-of-one-course.md) | when all exams of a course are held |
+| [third-last-leaks](third-last-leaks.md) | the leaks that format 10 still had |
+| [third-match-ends](third-match-ends.md) | which match has ended |
+| [third-migrations](third-migrations.md) | from format 10 on, stores are migrated in place |
+| [third-outages-at-size](third-outages-at-size.md) | an outage among 300 peers |
+| [third-own-edits-that-do-not-show](third-own-edits-that-do-not-show.md) | own edits that did not show |
+| [third-rows-that-went-back](third-rows-that-went-back.md) | rows that went back |
+| [third-wrong-tables](third-wrong-tables.md) | the wrong tables that format 10 still had |
+| [tools-at-a-large-campus](tools-at-a-large-campus.md) | the tools, and real ids, at a campus with two million rows |
+| [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
 
 ## The second core
 
