@@ -127,7 +127,7 @@ final class Judge {
         Set<Value> offered = turn.implied().values(cell);
         boolean isId = cell.column() == cell.row().table().columns().size();
         boolean isLoserShown =
-                move.takesAway() && (move.clears() || !ended().isEmpty()) && before.shown.containsEntry(cell, value);
+                move.takesAway() && before.own.contains(move.row()) && before.shown.containsEntry(cell, value);
         boolean mayStay = turn.keeps(cell)
                 && (hasSameOffers(cell) || after.own.contains(cell.row()) || after.corrected.contains(cell));
         requireOf(
@@ -164,11 +164,7 @@ final class Judge {
         Value value = turn.after().value(cell);
         boolean isRepeated = (move.cells().containsValue(value) || turn.restatesAResult())
                 && turn.implied().values(cell).contains(value);
-        if (isRepeated
-                || losesItsWinner(cell)
-                || mergesAgain(cell)
-                || mayPassUnseen(cell)
-                || (!value.isReal() && accepts(cell.row()))) {
+        if (isRepeated || mergesAgain(cell) || mayPassUnseen(cell) || (!value.isReal() && accepts(cell.row()))) {
             return;
         }
         requireOf(cell, !hasSameOffers(cell), "an edit changes only what it implies");
@@ -181,24 +177,6 @@ final class Judge {
                 turn.newOffers(cell).stream().anyMatch(offer -> offer.value().equals(value));
         boolean isAccepted = move.takesAway() && accepts(cell.row());
         requireOf(cell, isAccepted || (isReplaced && move.kind() != Move.Kind.DELETE), "an entered value stays");
-    }
-
-    /** The entered rows that the move ends: by name, by a cascade, or because their peer accepts it. */
-    private Set<RowName> ended() {
-        return Sets.difference(before.own, after.own);
-    }
-
-    /** "If the winner is deleted, the loser shows", also where it had come with a child that its peer has hidden since. */
-    private boolean losesItsWinner(RowName.Cell cell) {
-        Value was = turn.before().value(cell);
-        Value value = turn.after().value(cell);
-        return was.isReal()
-                && before.typed.entries().stream()
-                        .anyMatch(typed -> ended().contains(typed.getKey().row())
-                                && typed.getValue().equals(was))
-                && (value.isReal()
-                        ? before.typed.containsEntry(cell, value)
-                        : before.shown.containsEntry(cell, value) || !before.typed.containsKey(cell));
     }
 
     /** A later insert has brought back a hidden row, and "a real value beats a NULL" in the own row under its key. A new key is an insert too. */
