@@ -693,8 +693,8 @@ components:
               connected: {type: boolean}
               backlog: {type: integer}
               incoming: {type: integer}
-              lag_seconds: {type: number}
-        oldest_hold_seconds: {type: number}
+              first_in_line: {type: string, format: date-time}
+        oldest_hold: {type: string, format: date-time}
     Offline:
       type: object
       required: [offline]

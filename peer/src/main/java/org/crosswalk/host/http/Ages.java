@@ -1,29 +1,31 @@
 package org.crosswalk.host.http;
 
-import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** How many seconds ago the transactions were made that have waited longest: for each neighbour, and in a hold. It is 0 where none waits. */
-record Ages(Map<String, Double> lags, double oldestHold) {
+/**
+ * When the transactions were made that have waited longest: for each neighbour, and in a hold. The status gives these times, so that it stays
+ * the same while nothing happens. Only metrics give seconds.
+ */
+record Ages(Map<String, Instant> firstInLine, @Nullable Instant oldestHold) {
     static Ages of(Engine engine) {
-        Instant now = Instant.now();
         return new Ages(
-                Map.copyOf(Maps.transformValues(engine.firstInLine(), time -> seconds(time.toEpochMilli(), now))),
+                engine.firstInLine(),
                 engine.held(null, 1).stream()
                         .flatMap(hold -> TransactionId.parse(hold.transaction()).stream())
-                        .mapToDouble(id -> seconds(Tau.stamp(id.clock(), 0).wallMs(), now))
-                        .sum());
+                        .map(id -> Instant.ofEpochMilli(Tau.stamp(id.clock(), 0).wallMs()))
+                        .findFirst()
+                        .orElse(null));
     }
 
-    double lag(String neighbour) {
-        return lags.getOrDefault(neighbour, 0.0);
-    }
-
-    private static double seconds(long fromMs, Instant now) {
-        return Math.max(0, now.toEpochMilli() - fromMs) / 1000.0;
+    static double secondsSince(@Nullable Instant time) {
+        return time == null
+                ? 0
+                : Math.max(0, Duration.between(time, Instant.now()).toMillis()) / 1000.0;
     }
 }

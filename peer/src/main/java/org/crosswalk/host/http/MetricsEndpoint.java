@@ -106,12 +106,15 @@ final class MetricsEndpoint {
 
     private static MetricSnapshots snapshots(Status status, Ages ages) {
         return MetricSnapshots.of(
-                gauge("oldest_hold_seconds", "The age of the oldest held transaction.", ages.oldestHold()),
+                gauge(
+                        "oldest_hold_seconds",
+                        "The age of the oldest held transaction.",
+                        Ages.secondsSince(ages.oldestHold())),
                 ofLinks(
                         "link_lag_seconds",
                         "The age of the transaction that is first in line for the neighbour.",
                         status,
-                        link -> ages.lag(link.peer())));
+                        link -> Ages.secondsSince(ages.firstInLine().get(link.peer()))));
     }
 
     private static MetricSnapshots snapshots(AttachmentReport report) {

@@ -2,6 +2,7 @@ package org.crosswalk.host.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -123,8 +124,8 @@ final class ReportsInJson {
         out.writeBooleanField("changing", status.changing());
         out.writeBooleanField("offline", status.offline());
         out.writeNumberField("held", status.held());
-        if (ages != null) {
-            out.writeNumberField("oldest_hold_seconds", ages.oldestHold());
+        if (ages != null && ages.oldestHold() instanceof Instant time) {
+            out.writeStringField("oldest_hold", time.toString());
         }
         out.writeNumberField("placeholders", status.placeholders());
         listed(out, "collisions", status.collisions(), namesRows);
@@ -141,8 +142,8 @@ final class ReportsInJson {
             out.writeBooleanField("connected", link.connected() && !failed);
             out.writeNumberField("backlog", link.backlog());
             out.writeNumberField("incoming", link.incoming());
-            if (ages != null) {
-                out.writeNumberField("lag_seconds", ages.lag(link.peer()));
+            if (ages != null && ages.firstInLine().get(link.peer()) instanceof Instant time) {
+                out.writeStringField("first_in_line", time.toString());
             }
             out.writeEndObject();
         }
