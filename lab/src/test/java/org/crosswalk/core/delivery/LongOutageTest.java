@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 /** So many of home's grades are stuck between the relay and far that their notices are several windows long. */
 class LongOutageTest {
-    private static final int SHEETS = 2_500;
+    private static final int SHEETS = 7_500;
     private static final int GRADES = 30;
 
     private final Peers peers = new Peers(Limits.USUAL, "home.grade -> relay.grade", "relay.grade -> far.grade");
