@@ -1,0 +1,41 @@
+# Grading week at full size
+
+**Problem.** The peak had never run on 50 million rows. [Performance](../docs/performance.md) has the figures of the run that followed; this page has the comparisons, and what stands between us and the targets.
+
+## Against earlier builds
+
+Alternating, three runs each, on a quiet machine with 32 cores. Each run lasted 40 s, straight after its load.
+
+| peers, edits a second | build | acknowledged, p99 | shown, p99 | slowest | ms a derived row |
+|---|---|---|---|---|---|
+| 300, 5,000 | 9e88edc5 | 17 to 27 s | 3.7 s | 21 to 30 s, void | 1.40 to 1.51 |
+| | 08c6b91c | 0.49 to 0.82 s | 1.41 to 1.46 s | 3.0 to 3.2 s | 1.14 to 1.17 |
+| 100, 2,000 | 6746174, the first core | 0.41 to 0.63 s | 1.05 to 1.18 s | 2.8 s; twice never, void | 2.26 to 2.39 |
+| | 68958b4b, before [the cold start](cold-crowds.md) was mended | 2.7 to 4.1 s | 1.9 to 2.5 s | 5.8 to 7.6 s | 2.84 to 2.99 |
+
+The second pair ended our guess that the driver was what started cold: the first core had no such trouble with the same driver.
+
+## At 50 million rows
+
+9e88edc5 was void after 90 s, with a slowest edit of 37 s. 38972a67 carries the edits for ten minutes, but the new query each second voids its run.
+
+We had judged the copy for SQL by runs with at most 7.5 million rows, which was wrong. At the full size the large campuses' copies fell behind until queries timed out.
+In a later run on that network, at twice the rate, the `tables` threads of two of them were in `rq_qos_wait` in 60 of 60 samples. That is the kernel's throttle on writes from the page cache, which [the log](syncs-of-a-crowd.md) now passes.
+The largest campus's thread had used 77 s of processor time in 41 minutes. In the ten minutes the machine was 57% in user code, 15% in the kernel and 18% waiting for the disk, with no steal.
+
+So the disk is the limit at 5,000 edits a second, and the cores at 10,000: a row then cost 0.99 ms, and the run needed 35 cores' worth.
+
+The disk also holds more: 587 bytes a row after the load, where c6bb2c74 had 402. Of 27 GiB, 20 were RocksDB's table files, 4 logs and 3 SQLite. We have not found which change that came with.
+
+Not tried: a copy that is never synced while it runs, and so is made anew after a power cut; checkpoints on a thread of their own; fewer bytes for compactions to write.
+
+## With campuses away
+
+`--offline 5 --kill-hub --audit`, 500,000 rows, 60 s, alternating. All six runs were void, and none had a wrong final row.
+
+| build | shown from when due, p99 | deliveries never seen | other complaints | held needlessly |
+|---|---|---|---|---|
+| 9e88edc5 | 35 to 52 s | 114, 17, 17 | 4, 140, 0 | 15.0 to 16.0% |
+| 8febed00 | 2.8 to 3.6 s | 19, 17, 19 | 0, 143, 11 | 14.7% |
+
+The output that was kept does not say what the other complaints were.
