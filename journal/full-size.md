@@ -12,6 +12,8 @@ Alternating, three runs each, on a quiet machine with 32 cores. Each run lasted 
 | | 08c6b91c | 0.49 to 0.82 s | 1.41 to 1.46 s | 3.0 to 3.2 s | 1.14 to 1.17 |
 | 100, 2,000 | 6746174, the first core | 0.41 to 0.63 s | 1.05 to 1.18 s | 2.8 s; twice never, void | 2.26 to 2.39 |
 | | 68958b4b, before [the cold start](cold-crowds.md) was mended | 2.7 to 4.1 s | 1.9 to 2.5 s | 5.8 to 7.6 s | 2.84 to 2.99 |
+| 100, 2,000 | 0487a0a, the second core; stopped after 200 s | 28 to 47 s | never | never | 6.5 to 7.1 |
+| | ebf61e8d | 75 to 121 ms | 0.58 to 0.76 s | 0.8 to 2.0 s | 1.32 to 1.46 |
 
 The second pair ended our guess that the driver was what started cold: the first core had no such trouble with the same driver.
 
@@ -23,7 +25,7 @@ We had judged the copy for SQL by runs with at most 7.5 million rows, which was 
 In a later run on that network, at twice the rate, the `tables` threads of two of them were in `rq_qos_wait` in 60 of 60 samples. That is the kernel's throttle on writes from the page cache, which [the log](syncs-of-a-crowd.md) now passes.
 The largest campus's thread had used 77 s of processor time in 41 minutes. In the ten minutes the machine was 57% in user code, 15% in the kernel and 18% waiting for the disk, with no steal.
 
-So the disk is the limit at 5,000 edits a second, and the cores at 10,000: a row then cost 0.99 ms, and the run needed 35 cores' worth.
+So the disk is the limit at 5,000 edits a second, and the cores at 10,000: a row then cost 0.99 ms, which at that rate is 35 cores.
 
 The disk also holds more: 587 bytes a row after the load, where c6bb2c74 had 402. Of 27 GiB, 20 were RocksDB's table files, 4 logs and 3 SQLite. We have not found which change that came with.
 
