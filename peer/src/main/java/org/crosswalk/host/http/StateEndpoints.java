@@ -3,10 +3,12 @@ package org.crosswalk.host.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -47,17 +49,21 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     /** During a long turn it answers as of the last one. */
     CompletableFuture<Reply> status(Request request, @Nullable AttachmentReport attachment) {
         Instance instance = keeper.instance();
-        return instance.read(engine -> Map.entry(engine.status(), Ages.of(engine)))
+        return instance.read(engine -> Map.entry(engine.status(), Optional.of(Ages.of(engine))))
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
+                // Only a failure of the status itself says that the engine has failed.
+                .exceptionallyCompose(e -> e instanceof TimeoutException
+                        ? CompletableFuture.failedFuture(e)
+                        : instance.read(engine -> Map.entry(engine.status(), Optional.<Ages>empty())))
                 .handle((status, failure) -> {
-                    boolean isBusy = failure instanceof TimeoutException;
+                    boolean isBusy = failure != null && Throwables.getRootCause(failure) instanceof TimeoutException;
                     UnavailableException problem = keeper.problem();
                     return Reply.json(
                             200,
                             out -> ReportsInJson.status(
                                     out,
                                     failure == null ? status.getKey() : instance.lastStatus(),
-                                    failure == null ? status.getValue() : null,
+                                    failure == null ? status.getValue().orElse(null) : null,
                                     failure != null && !isBusy,
                                     isBusy,
                                     request.rights() == null,
