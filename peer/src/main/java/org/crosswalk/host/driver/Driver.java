@@ -215,10 +215,15 @@ final class Driver implements Receiver {
         Turn turn = loop.aside(() -> work(taken));
         isInATurn = false;
 
-        status = turn.status();
         if (engine.stepSeries() != steps.series()) {
-            throw new StartedOverException();
+            // Its copy of the tables is of the old series, so it must not say that it is ready.
+            boolean isRecovering = turn.status().state().equals("recovering");
+            if (isRecovering) {
+                status = turn.status();
+            }
+            throw new StartedOverException(isRecovering);
         }
+        status = turn.status();
         carryOut(turn.ready());
         turn.answers().forEach(Runnable::run);
         if (tickNs > 0 && turn.ready().wakeAtMs() > Clock.nowMs()) {

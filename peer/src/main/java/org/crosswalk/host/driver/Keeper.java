@@ -149,9 +149,9 @@ public final class Keeper {
         Throwable problem = failures.poll(1, SECONDS);
 
         measureRoom();
-        if (problem instanceof StartedOverException) {
+        if (problem instanceof StartedOverException over) {
             // The end of a recovery begins a new series of steps too.
-            if (instance.lastStatus().state().equals("recovering")) {
+            if (over.isRecovering) {
                 LOG.warning(problem.getMessage());
             }
             instance.stop(new UnavailableException("recovering", name + " is recovering its data"));

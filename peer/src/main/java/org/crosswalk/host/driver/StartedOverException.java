@@ -4,7 +4,10 @@ package org.crosswalk.host.driver;
 final class StartedOverException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    StartedOverException() {
+    final boolean isRecovering;
+
+    StartedOverException(boolean isRecovering) {
         super("a neighbour has seen a later state of this peer than its disk holds, so it recovers");
+        this.isRecovering = isRecovering;
     }
 }
