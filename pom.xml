@@ -92,8 +92,8 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+EnableDynamicAgentLoading -Dcrosswalk.fork=${surefire.forkNumber}</argLine>
-          <!-- Test classes run in one JVM for each five cores. The JVM's number decides which ports it takes. -->
-          <forkCount>0.2C</forkCount>
+          <!-- Test classes run in one JVM for each four cores. The JVM's number decides which ports it takes. -->
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
       <plugin>

@@ -155,14 +155,6 @@ public final class Bench {
         return Costs.bySpace(bytes, (double) by);
     }
 
-    /** What is live after a collection, less the stores' contents. */
-    public long heapOutsideStores() {
-        System.gc();
-        return Runtime.getRuntime().totalMemory()
-                - Runtime.getRuntime().freeMemory()
-                - stores.values().stream().mapToLong(CountingStore::heapBytes).sum();
-    }
-
     /** Since it was last asked. */
     public long peersThatWroteRows() {
         return stores.values().stream().filter(CountingStore::hasWrittenRows).count();

@@ -70,17 +70,4 @@ final class CountingStore implements Store {
     void addBytesBySpace(long[] bytes) {
         all.forEach((key, value) -> bytes[key[0]] += key.length + value.length);
     }
-
-    /** An entry of a tree has 40 bytes, and an array 16 more than its contents, in steps of 8. Empty values are shared. */
-    long heapBytes() {
-        return all.entrySet().stream()
-                .mapToLong(entry -> 40
-                        + arrayBytes(entry.getKey())
-                        + (entry.getValue().length == 0 ? 0 : arrayBytes(entry.getValue())))
-                .sum();
-    }
-
-    private static long arrayBytes(byte[] array) {
-        return Math.ceilDiv(16L + array.length, 8) * 8;
-    }
 }

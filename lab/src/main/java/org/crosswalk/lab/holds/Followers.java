@@ -15,6 +15,7 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Constraints;
@@ -97,13 +98,23 @@ record Followers(Reading reading) {
         if (isBehindAStrictHold(txn) && doesAnything(inputs)) {
             return Optional.of(OUT_OF_ORDER);
         }
+        if (inputs.stream()
+                .anyMatch(input -> input.isCounted()
+                        && input.kind() == State.START
+                        && input.body().needs(Tau.NONE).has(txn)
+                        && input.body().needs(txn).any(reading::isHeld))) {
+            return Optional.of("edits a repeated row that has a value of a held one");
+        }
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
                     + Constraints.text(input.item().key());
-            if (input.body().needs(txn).any(reading::isHeld)) {
+            if (input.kind() != State.END
+                    && reading.asShown(input, reading.shown()).body().needs(txn).any(reading::isHeld)) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
+            } else if (endsAHeldMove(input)) {
+                return Optional.of("ends " + row + ", which a held one has moved there");
             } else if (meetsAKeptKey(input)) {
                 return Optional.of("takes or frees the key " + row + ", which only a hold keeps");
             }
@@ -124,8 +135,23 @@ record Followers(Reading reading) {
                 && real != null
                 && (input.body().birth().isNone()
                         || real.births().has(input.body().birth()))
-                && (seen == null || !seen.births().any(real.births()::has))
+                && (seen == null || !seen.births().any(real.births()::has) || isReplacedForReaders(input))
                 && ofItsTransaction.stream().noneMatch(other -> other.item().equals(input.item()) && supports(other));
+    }
+
+    private boolean isReplacedForReaders(Input input) {
+        return before(input, reading.shown()).missesChange(input.source(), before(input, reading.whole()));
+    }
+
+    private static State before(Input input, Receiver peer) {
+        return peer.before(input.tau().txn())
+                .state(input.item().rel(), input.item().key());
+    }
+
+    private boolean endsAHeldMove(Input input) {
+        return (input.kind() == State.END || input.kind() == State.START)
+                && before(input, reading.whole()).statementOf(input.source()) instanceof Statement ended
+                && ended.claim().movers().any(reading::isHeld);
     }
 
     private boolean meetsAKeptKey(Input input) {

@@ -88,7 +88,10 @@ public final class HoldsOracle {
     /** Empty if some fault on the way has no plain culprit. */
     private static Optional<Reading> holdCulprits(Reading reading) {
         List<Fault> faults = reading.faults();
-        if (faults.stream().anyMatch(fault -> fault.culprit() == null) || isArguable(reading, faults)) {
+        if (faults.stream()
+                        .anyMatch(fault ->
+                                fault.culprit() == null || reading.held().contains(fault.culprit()))
+                || isArguable(reading, faults)) {
             return Optional.empty();
         } else if (faults.isEmpty()) {
             return Optional.of(reading);

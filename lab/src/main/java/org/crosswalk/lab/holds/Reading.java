@@ -1,10 +1,16 @@
 package org.crosswalk.lab.holds;
 
 import com.google.common.collect.Sets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.lab.sequential.Input;
@@ -26,8 +32,82 @@ final class Reading {
                 .filter(input -> input.isCounted() && input.kind() != State.END && isEnteredByItsHeldWriter(input))
                 .map(Input::source)
                 .collect(Collectors.toSet());
-        shown = held.isEmpty() ? whole : whole.with(input -> !isHeld(input) && !heldRepeats.contains(input.source()));
+        shown = held.isEmpty() ? whole : withCopies(input -> !isHeld(input) && !heldRepeats.contains(input.source()));
         tables = shown.now().shown();
+    }
+
+    /** A held transaction may only have been the first to bring a row that others bring too. Its copies within the peer show with it. */
+    private Receiver withCopies(Predicate<Input> isTold) {
+        Receiver reader = whole.with(isTold, this::asShown);
+        return whole.inputs().noneMatch(input -> isCopyOfShown(input, reader))
+                ? reader
+                : whole.with(isTold.or(input -> isCopyOfShown(input, reader)), this::asShown);
+    }
+
+    private boolean isCopyOfShown(Input copy, Receiver reader) {
+        if (copy.isFromAbroad()
+                || copy.isCounted()
+                || copy.kind() != State.START
+                || copy.body().homes().isEmpty()
+                || !isHeld(copy)
+                || copy.body().needs(Tau.NONE).any(this::isHeld)) {
+            return false;
+        }
+        Home home = copy.body().homes().getLast();
+        List<Input> causes = whole.inputs()
+                .filter(input -> input.item().rel().id == home.table()
+                        && input.item().rel().copies.get(copy.item().rel().id))
+                .filter(input -> input.tau().isOfSameTxn(copy.tau())
+                        && input.item().key().equals(plan().open(home.key())))
+                .toList();
+        return !causes.isEmpty()
+                && causes.stream()
+                        .allMatch(cause -> cause.isCounted()
+                                ? cause.kind() == State.START
+                                        && reader.now()
+                                                        .state(
+                                                                cause.item().rel(),
+                                                                cause.item().key())
+                                                        .statementOf(cause.source())
+                                                != null
+                                : isCopyOfShown(cause, reader));
+    }
+
+    /** The old values of a held update stay, also if their row gets another key meanwhile. */
+    Input asShown(Input input, Receiver reader) {
+        if (input.kind() != State.START
+                || !input.body().is(Claim.MOVED)
+                || !input.body().needs(input.tau().txn()).any(this::isHeld)) {
+            return input;
+        }
+        Cell[] cells = input.body().cells().clone();
+        Arrays.setAll(cells, column -> {
+            List<Optional<Cell>> old = whole.inputs()
+                    .filter(update -> update.kind() == State.CHANGE
+                            && isHeld(update.tau())
+                            && update.tau().isBefore(input.tau().txn()))
+                    .filter(update -> update.item().rel().equals(input.item().rel())
+                            && update.body().birth().equals(input.body().birth()))
+                    .filter(update -> cells[column] != null
+                            && update.body().cell(column) instanceof Cell given
+                            && given.isSameEdit(cells[column]))
+                    .flatMap(update ->
+                            Stream.ofNullable(reader.before(update.tau().txn())
+                                    .state(update.item().rel(), update.item().key())
+                                    .statementOf(update.source())))
+                    .map(earlier -> Optional.ofNullable(earlier.claim().cell(column)))
+                    .distinct()
+                    .toList();
+            return old.size() == 1 ? old.getFirst().orElse(null) : cells[column];
+        });
+        return new Input(
+                input.item(),
+                input.tau(),
+                input.source(),
+                input.kind(),
+                input.body().withCells(cells),
+                input.match(),
+                input.isFromAbroad());
     }
 
     Plan plan() {

@@ -136,6 +136,7 @@ final class Judge {
                         || (isId && !turn.before().has(cell.row()))
                         || offered.contains(value)
                         || isLoserShown
+                        || losesItsWinner(cell)
                         || after.typed.containsEntry(cell, value)
                         || (!value.isReal() && (offered.isEmpty() || after.hidden.contains(cell.row())))
                         || mayPassUnseen(cell),
@@ -164,7 +165,11 @@ final class Judge {
         Value value = turn.after().value(cell);
         boolean isRepeated = (move.cells().containsValue(value) || turn.restatesAResult())
                 && turn.implied().values(cell).contains(value);
-        if (isRepeated || mergesAgain(cell) || mayPassUnseen(cell) || (!value.isReal() && accepts(cell.row()))) {
+        if (isRepeated
+                || losesItsWinner(cell)
+                || mergesAgain(cell)
+                || mayPassUnseen(cell)
+                || (!value.isReal() && accepts(cell.row()))) {
             return;
         }
         requireOf(cell, !hasSameOffers(cell), "an edit changes only what it implies");
@@ -177,6 +182,17 @@ final class Judge {
                 turn.newOffers(cell).stream().anyMatch(offer -> offer.value().equals(value));
         boolean isAccepted = move.takesAway() && accepts(cell.row());
         requireOf(cell, isAccepted || (isReplaced && move.kind() != Move.Kind.DELETE), "an entered value stays");
+    }
+
+    /** "If the winner is deleted, the loser shows": a delete ends the own row in which the cell's value was entered, and an earlier one is back. */
+    private boolean losesItsWinner(RowName.Cell cell) {
+        Set<RowName> ended = Sets.difference(before.own, after.own);
+        return move.kind() == Move.Kind.DELETE
+                && before.shown.containsEntry(cell, turn.after().value(cell))
+                && (ended.contains(before.changedBy.get(cell))
+                        || before.typed.entries().stream()
+                                .anyMatch(entry -> ended.contains(entry.getKey().row())
+                                        && entry.getValue().equals(turn.before().value(cell))));
     }
 
     /** A later insert has brought back a hidden row, and "a real value beats a NULL" in the own row under its key. A new key is an insert too. */

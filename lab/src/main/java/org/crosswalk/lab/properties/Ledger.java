@@ -3,7 +3,9 @@ package org.crosswalk.lab.properties;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.crosswalk.model.value.Value;
 
@@ -30,6 +32,9 @@ final class Ledger {
     /** Those of them at the only origin of the row that was updated. */
     final Set<RowName.Cell> correctedAtHome = new HashSet<>();
 
+    /** For each cell, the row whose edit has last changed it. */
+    final Map<RowName.Cell, RowName> changedBy = new HashMap<>();
+
     /** A ledger is not changed once it is made, so an undo can go back to the one before. */
     Ledger after(Turn turn) {
         Ledger next = new Ledger();
@@ -40,6 +45,7 @@ final class Ledger {
         next.standing.addAll(standing);
         next.corrected.addAll(corrected);
         next.correctedAtHome.addAll(correctedAtHome);
+        next.changedBy.putAll(changedBy);
         next.note(turn);
         return next;
     }
@@ -56,6 +62,7 @@ final class Ledger {
         }
         turn.cells().forEach(cell -> shown.put(cell, turn.after().value(cell)));
         shown.keySet().removeIf(cell -> !turn.after().has(cell.row()));
+        turn.cells().filter(cell -> !turn.keeps(cell)).forEach(cell -> changedBy.put(cell, move.row()));
         standing.removeIf(cell -> !turn.keeps(cell));
         corrected.removeIf(cell -> !turn.keeps(cell));
         correctedAtHome.retainAll(corrected);

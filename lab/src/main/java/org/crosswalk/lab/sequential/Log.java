@@ -1,6 +1,7 @@
 package org.crosswalk.lab.sequential;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,9 +15,11 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
@@ -48,6 +51,18 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
                         on(host.disk()),
                         entry -> Change.readLogged(plan, entry.getKey(), entry.getValue())
                                 .isEmpty())
+                .keySet();
+    }
+
+    /** Those that have no change and answer no request, but end with a page of kept history. */
+    public static Set<Tau> withKeptHistory(Store disk) {
+        byte[] start = Signatures.appendNone(new Encoder().number(0)).toBytes();
+        return Maps.filterValues(on(disk), entry -> {
+                    Decoder in = new Decoder(entry);
+                    in.tau();
+                    return Bytes.asList(start).stream().allMatch(octet -> in.hasMore() && in.octet() == octet)
+                            && in.hasMore();
+                })
                 .keySet();
     }
 

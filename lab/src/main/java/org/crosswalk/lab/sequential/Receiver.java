@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
@@ -35,10 +36,13 @@ public final class Receiver {
         this.plan = plan;
     }
 
-    /** The same peer, had it been told only these of its inputs. */
-    public Receiver with(Predicate<Input> isTold) {
+    /** The same peer, had it been told only these of its inputs. Each can be altered, knowing what the peer has been told so far. */
+    public Receiver with(Predicate<Input> isTold, BiFunction<Input, Receiver, Input> asTold) {
         Receiver other = new Receiver(plan);
-        rounds.forEach(round -> other.take(round.stream().filter(isTold).toList()));
+        rounds.forEach(round -> other.take(round.stream()
+                .filter(isTold)
+                .map(input -> asTold.apply(input, other))
+                .toList()));
         return other;
     }
 

@@ -24,8 +24,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Posts transactions and queries to one peer. It sends a transaction again, under its id, while the peer is away or asks for patience. */
@@ -48,7 +50,7 @@ final class Commits {
         }
     }
 
-    private static final int CONNECTIONS = 64;
+    static final int CONNECTIONS = 64;
     private static final int LONGEST_ANSWER_BYTES = 1 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(30);
     private static final Duration REFUSAL_PATIENCE = Duration.ofMinutes(10);
@@ -105,6 +107,15 @@ final class Commits {
                 lookups.get(index).take(json.path("results").path(index));
             }
         });
+    }
+
+    /** Opens so many connections, which later calls use. */
+    void connect(int connections) throws IOException {
+        try {
+            Stream.generate(() -> query("SELECT 1")).limit(connections).toList().forEach(CompletableFuture::join);
+        } catch (CompletionException problem) {
+            throw new IOException(problem.getCause());
+        }
     }
 
     /** Asks once, and gives the statement's rows. */

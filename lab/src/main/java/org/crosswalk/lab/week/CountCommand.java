@@ -13,6 +13,7 @@ import org.crosswalk.model.network.Network;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Grading week in one JVM, without a host. It compares the rows with the workload's own model, but times no delivery. */
@@ -52,6 +53,9 @@ public final class CountCommand implements Callable<Integer> {
             description = "Students in each transaction of the load (default: ${DEFAULT-VALUE}).")
     private int loadStudents = 50;
 
+    @Option(names = "--laptops", paramLabel = "N", description = "Examiners' laptops to add, which come, edit and go.")
+    private int laptops;
+
     @Option(names = "--changes", description = "Then count what changes of the definition cost.")
     private boolean countsChanges;
 
@@ -63,16 +67,23 @@ public final class CountCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
+        int most = surrogate ? 0 : Math.min(Examiners.MOST, Examiner.MOST_OF_A_CAMPUS * (peers - 1));
+        if (laptops != 0 && (laptops < 0 || laptops > most)) {
+            throw new ParameterException(spec.commandLine(), "--laptops must be from 0 to " + most + " here");
+        }
         Registers registers =
                 Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, folder);
+        Examiners examiners = new Examiners(registers.consortium, laptops);
+        examiners.addTo(folder);
         Network network = NetworkReader.read(folder);
         Bench bench = new Bench(network, new byte[32]);
-        CountedWeek run =
-                new CountedWeek(registers, network, bench, spec.commandLine().getOut());
+        CountedWeek run = new CountedWeek(
+                registers, examiners, network, bench, spec.commandLine().getOut());
         run.load(loadStudents);
         long differences = run.check();
         run.work(rate, seconds);
+        run.reportHeap();
         differences += run.check();
         if (countsChanges) {
             new ChangeCosts(bench, network, Sources.of(folder)).run();

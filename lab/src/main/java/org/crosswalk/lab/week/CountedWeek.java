@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,8 +20,10 @@ import org.crosswalk.model.network.Network;
 /** Plays the week on engines in this JVM, in virtual time, and prints what they count. */
 final class CountedWeek {
     private static final int REPORT_EVERY_SECONDS = 20;
+    private static final int EDITS_OF_AN_EXAMINER = 20;
 
     private final Registers registers;
+    private final Examiners examiners;
     private final Network network;
     private final Bench bench;
     private final PrintWriter out;
@@ -28,6 +32,11 @@ final class CountedWeek {
     private long edits;
 
     CountedWeek(Registers registers, Network network, Bench bench, PrintWriter out) {
+        this(registers, new Examiners(registers.consortium, 0), network, bench, out);
+    }
+
+    CountedWeek(Registers registers, Examiners examiners, Network network, Bench bench, PrintWriter out) {
+        this.examiners = examiners;
         this.out = out;
         this.registers = registers;
         this.network = network;
@@ -36,14 +45,14 @@ final class CountedWeek {
 
     void load(int studentsAtATime) {
         for (Campus campus : registers.consortium.campuses()) {
-            commit(campus, Loader.courses(new Rows(registers, campus)), _ -> {});
+            commit(campus.name(), Loader.courses(new Rows(registers, campus)), _ -> {});
         }
         bench.settle();
         for (Campus campus : registers.consortium.campuses()) {
             Rows of = new Rows(registers, campus);
             for (List<Student> some : Lists.partition(registers.own(campus), studentsAtATime)) {
                 commit(
-                        campus,
+                        campus.name(),
                         some.stream().flatMap(s -> Loader.edits(of, s).stream()).toList(),
                         _ -> {});
             }
@@ -52,6 +61,7 @@ final class CountedWeek {
         long visible = bench.costs().of(Costs.Count.SHOWN_CHANGES);
         out.println("stored bytes for each of " + visible + " visible rows: " + bench.storedBySpace(visible));
         report("loading");
+        examiners.setOnline(bench, false);
     }
 
     /** Clerks name rows by the placeholders that these had before the work began. Returns what was sent. */
@@ -67,11 +77,17 @@ final class CountedWeek {
 
     private void work(Traffic traffic, Schedule schedule, int seconds, Tables before) throws IOException {
         long startMs = bench.nowMs();
+        SplittableRandom ofExaminers = new SplittableRandom(2);
         for (int second = 1; second <= seconds; second++) {
             for (Schedule.Slot slot : schedule.second(second - 1)) {
                 while (bench.nowMs() < startMs + slot.dueNanos() / 1_000_000) {
                     bench.tick();
                 }
+                examiners.follow(
+                        bench,
+                        bench.nowMs() - startMs,
+                        seconds * 1000L,
+                        one -> commit(one.name(), one.sheet(registers, EDITS_OF_AN_EXAMINER, ofExaminers), _ -> {}));
                 for (Transaction transaction : traffic.write(slot)) {
                     commit(transaction, before);
                 }
@@ -80,7 +96,7 @@ final class CountedWeek {
                 report("running, up to " + second + " s");
             }
         }
-        bench.settle();
+        examiners.setOnline(bench, true);
         report("running");
     }
 
@@ -90,11 +106,21 @@ final class CountedWeek {
         try (Snapshot snapshot = new Snapshot(registers.consortium, network, bench)) {
             Checker checker = new Checker(registers, snapshot, report);
             checker.check(Census.of(registers));
+            examiners.all.stream()
+                    .mapToLong(new ExaminersCheck(network, bench, report)::check)
+                    .forEach(checker.checkedRows::add);
             report.line("  checked " + checker.checkedRows + " rows: " + report.faults() + " differences");
         }
         // Reading all rows is no cost of the workload.
         bench.report(1);
         return report.faults();
+    }
+
+    void reportHeap() {
+        MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+        memory.gc();
+        out.println("  live heap, with the stores and the model: "
+                + (memory.getHeapMemoryUsage().getUsed() >> 20) + " MiB");
     }
 
     private void report(String what) {
@@ -111,22 +137,21 @@ final class CountedWeek {
         for (Lookup lookup : transaction.lookups) {
             lookup.take(before.query(transaction.origin.index(), lookup.sql));
         }
-        commit(transaction.origin, transaction.edits, done -> {
+        commit(transaction.origin.name(), transaction.edits, done -> {
             transaction.answer = new Transaction.Answer(done.transaction(), done.stamp());
             transaction.onAnswer.accept(transaction.answer);
         });
     }
 
-    private void commit(Campus campus, List<Edit> some, Consumer<Outcome.Committed> client) {
+    private void commit(String peer, List<Edit> some, Consumer<Outcome.Committed> client) {
         if (some.isEmpty()) {
             return;
         }
         edits += some.size();
         byte[] body = Commits.body("any", some);
-        bench.submit(campus.name(), "t" + transactions++, Bodies.edits(body, network.peer(campus.name())), outcome -> {
+        bench.submit(peer, "t" + transactions++, Bodies.edits(body, network.peer(peer)), outcome -> {
             if (!(outcome instanceof Outcome.Committed committed)) {
-                throw new IllegalStateException(
-                        campus.name() + " answered " + outcome + " to " + new String(body, UTF_8));
+                throw new IllegalStateException(peer + " answered " + outcome + " to " + new String(body, UTF_8));
             }
             client.accept(committed);
         });

@@ -42,6 +42,7 @@ final class LiveRun {
         this.options = options;
         this.report = report;
         registers.runs++;
+        registers.mustEveryEditShow = !options.audit;
         random = new SplittableRandom(registers.plan.seed() + registers.runs).split();
         traffic = new Traffic(registers, options.fanOutRows, random);
         readers = new Readers(registers, peers);
@@ -52,6 +53,7 @@ final class LiveRun {
         try (Audit audit = options.audit ? new Audit(site, registers.consortium, peers) : null;
                 Watcher watcher = new Watcher(peers, tracker)) {
             watcher.start(registers.consortium, audit);
+            peers.connect();
             // After a run that is cut short nobody knows what the tables should be, so no stale model may stay behind.
             Files.delete(site.model());
             Sender sender = new Sender(registers, peers, tracker, report, options.audit);

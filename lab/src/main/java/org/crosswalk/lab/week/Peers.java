@@ -56,6 +56,22 @@ final class Peers implements Tables, AutoCloseable {
         var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
+    /**
+     * Clients keep their connections. Without this, each call that waits for a handshake would begin another, and over HTTPS the driver
+     * would do nothing else for the first ten seconds.
+     */
+    void connect() throws IOException, InterruptedException {
+        Parallel campuses = new Parallel();
+        for (int campus = 0; campus < commits.size(); campus++) {
+            Commits writer = commits.get(campus);
+            Commits reader = readers.get(campus);
+            int bySize = Math.clamp(4L * Commits.CONNECTIONS / (campus + 1), 4, Commits.CONNECTIONS);
+            campuses.add(() -> writer.connect(bySize));
+            campuses.add(() -> reader.connect(2));
+        }
+        campuses.run(4 * THREADS);
+    }
+
     PeerClient at(int campus) {
         return clients.get(campus);
     }

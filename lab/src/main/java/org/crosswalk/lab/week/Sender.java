@@ -1,6 +1,7 @@
 package org.crosswalk.lab.week;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Sends transactions without waiting for their answers. One may have to queue behind another about the same student, or
+ * Sends transactions without waiting for their answers. One may have to queue behind another about the same student or programme, or
  * for a connection. That time counts, since the wait for an answer is measured from when the transaction was due.
  */
 final class Sender {
@@ -18,7 +19,7 @@ final class Sender {
     private final Report report;
     private final boolean insists;
     private final String run;
-    private final Map<Student, CompletableFuture<Void>> latest = new HashMap<>();
+    private final Map<Object, CompletableFuture<Void>> latest = new HashMap<>();
     private final Map<String, CompletableFuture<Void>> unanswered = new ConcurrentHashMap<>();
     private long sent;
 
@@ -37,12 +38,14 @@ final class Sender {
         transaction.dueNanos = dueNanos;
         CompletableFuture<Void> done = transaction.done;
         unanswered.put(id, done);
+        List<Object> subjects = Stream.<Object>concat(transaction.students.stream(), transaction.programmes.stream())
+                .toList();
         CompletableFuture<?>[] earlier = Stream.concat(
-                        transaction.students.stream().map(latest::get),
+                        subjects.stream().map(latest::get),
                         Stream.ofNullable(transaction.undone).map(undone -> undone.done))
                 .filter(previous -> previous != null && !previous.isDone())
                 .toArray(CompletableFuture<?>[]::new);
-        transaction.students.forEach(student -> latest.put(student, done));
+        subjects.forEach(subject -> latest.put(subject, done));
         Commits commits = peers.commits(transaction.origin);
         lane.underWay.incrementAndGet();
         var _ = CompletableFuture.allOf(earlier)

@@ -18,6 +18,9 @@ final class Student {
     /** The route is newer than this run's start, so the registries on it may not have the student yet. */
     boolean moved;
 
+    /** The second of this run until which her grades may be on their way to a new registry, and none is deleted. */
+    int restsUntil;
+
     /** A second campus restates the name and faculty during this run, so home leaves them alone. */
     boolean restated;
 

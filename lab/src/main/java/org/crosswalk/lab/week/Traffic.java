@@ -95,6 +95,7 @@ final class Traffic {
         registers.programmeEditions[index]++;
         Transaction transaction = new Transaction(registers.consortium.campus(Consortium.LARGEST));
         Map<String, Object> row = new Rows(registers, transaction.origin).programme(index);
+        transaction.programmes.add(index);
         Edit edit = new Edit("upsert", Schema.CATALOGUE, row, null, null);
         transaction.add(Kind.CATALOGUE, edit, registers.consortium.everyone());
         return transaction;

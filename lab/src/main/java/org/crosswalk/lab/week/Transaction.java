@@ -22,6 +22,9 @@ final class Transaction {
     /** It must commit after the earlier transactions about these students, as the model assumes that order. */
     final List<Student> students = new ArrayList<>();
 
+    /** Likewise after the earlier ones about these entries of the catalogue. */
+    final List<Integer> programmes = new ArrayList<>(0);
+
     /** The campuses that rightly hold it. */
     final BitSet heldAt = new BitSet(0);
 

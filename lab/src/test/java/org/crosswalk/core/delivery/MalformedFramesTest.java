@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.lab.formats.Damage;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Network;
@@ -72,7 +72,7 @@ class MalformedFramesTest {
         for (int seed = 0; seed < SEEDS; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             int damaged = frames.get(random.nextInt(frames.size()));
-            assertThatCode(() -> refused[0] += isTaken(damaged, frame -> damage(frame, random)) ? 0 : 1)
+            assertThatCode(() -> refused[0] += isTaken(damaged, frame -> Damage.to(frame, random)) ? 0 : 1)
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();
         }
@@ -93,7 +93,8 @@ class MalformedFramesTest {
             SplittableRandom random = new SplittableRandom(seed);
             Store.Write record = records.get(random.nextInt(records.size()));
             MemoryStore disk = northsDisk.copy();
-            disk.write(List.of(new Store.Write(record.key(), damage(Objects.requireNonNull(record.value()), random))));
+            disk.write(
+                    List.of(new Store.Write(record.key(), Damage.to(Objects.requireNonNull(record.value()), random))));
             Throwable failure = catchThrowable(() -> useNorth(disk));
             if (failure != null) {
                 assertThat(failure).as("seed %d", seed).isInstanceOf(RuntimeException.class);
@@ -126,19 +127,6 @@ class MalformedFramesTest {
         north.turn(0, 1);
 
         assertThat(north.status().links()).noneMatch(link -> link.connected());
-    }
-
-    private static byte[] damage(byte[] frame, SplittableRandom random) {
-        byte[] bytes = frame.clone();
-        int at = random.nextInt(bytes.length);
-        switch (random.nextInt(8)) {
-            case 0 -> bytes = Arrays.copyOf(bytes, at);
-            case 1 -> Arrays.fill(bytes, at, Math.min(bytes.length, at + 10), (byte) 0xff);
-            case 2 -> bytes[at] = (byte) random.nextInt(4);
-            case 3, 4 -> bytes[at] ^= (byte) random.nextInt(1, 256);
-            default -> bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-        }
-        return bytes;
     }
 
     private boolean isTaken(int damaged, UnaryOperator<byte[]> damage) {

@@ -37,6 +37,18 @@ class PageRequestsTest {
     }
 
     @Test
+    void aRequestOutlastsAConnectionThatIsReplacedWithinOneTurn() {
+        peers.disconnect("one", "two");
+        loseTheSealWithTheRelay();
+        peers.runFor(30_000);
+        peers.connect("two", "three");
+        peers.runFor(PROMISED_MS);
+        peers.connect("one", "two");
+
+        assertThat(peers.runUntil(() -> far.grades() == 1, PROMISED_MS)).isTrue();
+    }
+
+    @Test
     void aSealComesAsSoonAsThereIsAWay() {
         peers.disconnect("one", "two");
         loseTheSealWithTheRelay();

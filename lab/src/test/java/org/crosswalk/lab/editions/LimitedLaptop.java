@@ -41,6 +41,7 @@ final class LimitedLaptop implements Observer {
     final StringBuilder heardBySouth = new StringBuilder();
 
     private final Map<String, String> files = new HashMap<>();
+    private final Map<String, String> his = new HashMap<>();
     private Network network;
 
     LimitedLaptop(long seed, boolean isHonest, Map<String, String> where, String... may) {
@@ -61,7 +62,7 @@ final class LimitedLaptop implements Observer {
         network = NetworkReader.read(files).after(first, stamp, false);
         cluster = new Cluster(network, seed, Timing.drawn(new Random(seed)), this);
         if (!isHonest) {
-            Map<String, String> his = new HashMap<>(files);
+            his.putAll(files);
             his.put(PADS_FILE, files.get(PADS_FILE).replaceFirst("(?s)may = \\[.*?\n]", ""));
             cluster.host("pad").redefine(NetworkReader.read(his).after(first, stamp, false));
         }
@@ -121,6 +122,15 @@ final class LimitedLaptop implements Observer {
         };
     }
 
+    void dropForeignKeysOfPad() {
+        his.compute(
+                "peers/pad/schema.sql",
+                (_, schema) -> schema.replace(" REFERENCES student ON DELETE CASCADE ON UPDATE CASCADE", ""));
+        cluster.host("pad")
+                .redefine(NetworkReader.read(his).after(network.editions().getFirst(), network.since(), false));
+        loseDisk("pad");
+    }
+
     void loseDisk(String peer) {
         cluster.host(peer).wipe();
         cluster.host(peer).start();
@@ -131,6 +141,13 @@ final class LimitedLaptop implements Observer {
     void allowAlso(String right) {
         files.put(PADS_FILE, files.get(PADS_FILE).replace("may = [", "may = [\"" + right + "\","));
         redefine(false, "north");
+    }
+
+    void dropState() {
+        files.replaceAll((file, text) -> file.endsWith(".sql")
+                ? text + "ALTER TABLE student DROP COLUMN state;"
+                : text.replaceAll(", state: \\w+", ""));
+        redefine(false, "north", "south");
     }
 
     void retire(boolean keepsRows) {

@@ -135,6 +135,65 @@ class LimitedLaptopTest {
                 .isEqualTo(net.all("north"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"put exam 3 cy L1 A", "set exam 1 student cy", "put exam 3 dee L1 A"})
+    void aStudentThatItWasNotGivenDoesNotComeForAnExam(String edit) {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of("exam", "course = 'L1'"));
+        net.dropForeignKeysOfPad();
+        String forged = net.edit("pad", edit);
+        net.edit("north", "put student dee Art Dee");
+        net.edit("pad", "put exam 4 ada L1 D");
+        net.loseDisk("north");
+        assertThat(net.held("north"))
+                .map(hold -> hold.transaction() + " " + hold.reason())
+                .containsExactly(forged + " forbidden");
+        assertThat(net.rows("pad", "student")).isEqualTo("ada Law Ada c1 new");
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 4 ada L1 D");
+    }
+
+    @Test
+    void aRightWithoutAConditionReachesNoStudentThatItWasNotGiven() {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write exam");
+        net.dropForeignKeysOfPad();
+        net.edit("north", "put student dee Art Dee c4");
+        String forged = net.edit("pad", "put exam 3 dee L1 A");
+        assertThat(net.held("north")).map(Hold::transaction).containsExactly(forged);
+        assertThat(net.rows("pad", "student")).doesNotContain("dee");
+    }
+
+    @Test
+    void itsStudentCannotTakeTheCardOfOneThatItWasNotGiven() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of("exam", "course = 'L1'"));
+        net.edit("north", "put student bo Law Bo c2", "put exam 3 bo L1 A");
+        net.edit("pad", "set student ada card c2", "set student bo card c1");
+        String taking = net.edit("pad", "set student ada card c3");
+        assertThat(net.refused()).containsExactly(taking);
+        assertThat(net.rows("south", "student")).isEqualTo("ada Law Ada c2 new, bo Law Bo c1 new, cy Art Cy c3 new");
+    }
+
+    @Test
+    void aStudentThatItOnceHadCanStillGetAnExam() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of("exam", "course = 'L1'"));
+        net.cluster.host("pad").setOffline(true);
+        net.edit("north", "set exam 1 student cy");
+        net.edit("north", "delete exam 1");
+        net.edit("pad", "put exam 3 ada L1 A", "set student ada name Al");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.rows("south", "exam")).isEqualTo("2 cy A1 C, 3 ada L1 A");
+    }
+
+    @Test
+    void droppingAColumnWhileItIsAwayRefusesNothingThatHadWrittenIt() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("pad", "set student ada state old", "set exam 1 grade A");
+        net.cluster.host("pad").setOffline(true);
+        net.dropState();
+        assertThat(net.held("north")).isEmpty();
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 A, 2 cy A1 C");
+    }
+
     @Test
     void aFurtherRightLetsItIn() {
         LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), GRADES);

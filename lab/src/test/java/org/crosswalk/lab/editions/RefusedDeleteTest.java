@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete that the campus accepts cannot be undone, so a refused transaction that has one needs another way out. */
 class RefusedDeleteTest {
@@ -14,7 +13,6 @@ class RefusedDeleteTest {
     private final List<String> onThePad = net.all("pad");
 
     @Test
-    @ExpectedToFail("the edit that mends it is refused as well")
     void aKeyThatWasTakenIsTypedBack() {
         String refused = net.edit("pad", "set exam 1 id 2");
         assertThat(net.refused()).containsExactly(refused);
@@ -23,12 +21,20 @@ class RefusedDeleteTest {
     }
 
     @Test
-    @ExpectedToFail("the edit that mends it is refused as well")
     void aRowThatWasDeletedBesideARefusedOneIsEnteredAgain() {
         String refused = net.edit("pad", "delete exam 1", "put exam 2 ada L1 A");
         assertThat(net.refused()).containsExactly(refused);
         net.edit("pad", "delete exam 2", "put exam 1 ada L1 B");
         assertThatAllIsAsBefore();
+    }
+
+    @Test
+    void aRowWhoseKeyWasTakenComesInUnderAFreeOne() {
+        net.edit("pad", "put exam 2 ada L2 A");
+        net.edit("pad", "set exam 2 id 3");
+        net.edit("pad", "set exam 3 grade D");
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 3 ada L2 D");
     }
 
     private void assertThatAllIsAsBefore() {
@@ -37,5 +43,13 @@ class RefusedDeleteTest {
         net.edit("pad", "set exam 1 grade A");
         assertThat(net.rows("north", "exam")).startsWith("1 ada L1 A");
         assertThat(net.refused()).isEmpty();
+
+        net.edit("north", "set exam 1 grade D");
+        for (String lost : List.of("pad", "north")) {
+            net.loseDisk(lost);
+            assertThat(net.rows("pad", "exam")).isEqualTo("1 ada L1 D");
+            assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 D, 2 cy A1 C");
+            assertThat(net.refused()).isEmpty();
+        }
     }
 }

@@ -10,6 +10,7 @@ import org.crosswalk.model.api.Step;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are kept, and rows that are dropped and must not leave any more. */
 class RemovedByAnEditionTest {
@@ -68,6 +69,19 @@ class RemovedByAnEditionTest {
 
         story.put(peer, "exam", "e3", "C").loseDisk(peer);
         assertThat(List.of(peer, "north", "west")).map(story::exams).containsOnly("e1 A, e2 B, e3 C");
+    }
+
+    @Test
+    @ExpectedToFail("its mappings get no break, which would take the old values from under its holds")
+    void itIsSentNothingThatCameAndWentWhileItWasRetired() {
+        Story story = new Story(NORTH_SOUTH, NORTH_WEST)
+                .retire("south")
+                .apply(NORTH_WEST)
+                .put("north", "exam", "e1", "private")
+                .delete("north", "exam", "e1")
+                .putBack()
+                .apply(NORTH_SOUTH, NORTH_WEST);
+        assertThat(story.heardBy("south").indexOf("private")).isNegative();
     }
 
     @Test

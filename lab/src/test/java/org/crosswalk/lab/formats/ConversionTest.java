@@ -223,6 +223,7 @@ class ConversionTest {
                 "south|north.exam[5, 'ART1', 8]",
                 "laptop|north.exam[3, 'LAW2', 7]",
                 "north|south.exam[2, 501, 60, 'Law']",
+                "north|south.exam[4, ?, 100, 'Law']",
                 "north|south.topic['Trusts', 6]"
             })
     void aPeerThatIsRetiredWithItsRowsLeavesThoseThatItEnteredAlsoAfterALostDisk(String retired, String entered)
@@ -250,9 +251,23 @@ class ConversionTest {
 
     /** South has regraded this exam, and that has come home through west. */
     @Test
-    @ExpectedToFail("an upgrade has stand-ins only for what a neighbour has entered itself")
     void itAlsoLeavesWhatItHadPassedOn() throws IOException {
         assertThat(rows(retireWithItsRows("west", latest.converted(0)))).contains("north.exam[1, 'ART1', 10]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"south", "west"})
+    void noRowChangesWhenACampusIsRetiredWithItsRows(String retired) throws IOException {
+        assertThat(rows(retireWithItsRows(retired, latest.converted(0))))
+                .containsExactlyInAnyOrderElementsOf(latest.notedRows("before").stream()
+                        .filter(row -> !row.startsWith(retired) && !row.startsWith("laptop"))
+                        .toList());
+    }
+
+    @Test
+    @ExpectedToFail("no old store has the value that a held update replaces, apart from the one that holds it")
+    void norDoesTheRowOfAnUpdateThatIsHeldFurtherOn() throws IOException {
+        noRowChangesWhenACampusIsRetiredWithItsRows("north");
     }
 
     /** Returns the other campuses, which alone are started. */

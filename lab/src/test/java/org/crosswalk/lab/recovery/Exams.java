@@ -135,7 +135,10 @@ final class Exams {
             files.put(
                     "peers/" + peer + "/schema.sql",
                     "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER); CREATE TABLE room (id INTEGER PRIMARY KEY);");
-            files.put("peers/" + peer + "/peer.toml", "api = \"%s:7001\"\nlink = \"%s:8001\"\n".formatted(peer, peer));
+            files.put(
+                    "peers/" + peer + "/peer.toml",
+                    "api = \"%s:7001\"\n".formatted(peer)
+                            + (peer.equals("laptop") ? "" : "link = \"%s:8001\"\n".formatted(peer)));
         }
         rewrites.forEach((file, rewrite) -> files.computeIfPresent(file, (_, text) -> rewrite.apply(text)));
         return NetworkReader.read(files);

@@ -2,15 +2,20 @@ package org.crosswalk.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.model.api.HistoryQuery;
@@ -22,7 +27,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge history too. */
 class ScenarioHistoriesTest {
@@ -45,7 +49,6 @@ class ScenarioHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail("the events that a late edit takes back are dropped")
     void aRowThatShowedIsListedAfterALateEditHasTakenItBack(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("late.scenario"), """
                 peer laptop:
@@ -77,13 +80,59 @@ class ScenarioHistoriesTest {
         Network network = scenario.virtualNetwork();
         History steps = new History();
         EngineBackend backend = new EngineBackend(network, 0, steps);
-        scenario.play(new Story(network), backend, steps, "seed 0", _ -> true);
+        Map<String, Set<List<Object>>> listed = new HashMap<>();
+        scenario.play(new Story(network), backend, steps, "seed 0", _ -> {
+            requireStillListed(backend, listed);
+            return true;
+        });
+        requireStillListed(backend, listed);
         for (Host host : backend.cluster().hosts()) {
             if (host.isUp() && host.engine().status().state().equals("ready")) {
                 check(host.engine(), network.peer(host.name()));
             }
         }
         return backend;
+    }
+
+    /** Each insert, delete and value that a peer has ever listed, with its transaction. */
+    private static void requireStillListed(EngineBackend backend, Map<String, Set<List<Object>>> listed) {
+        for (Host host : backend.cluster().hosts()) {
+            if (!host.isUp() || !host.engine().status().state().equals("ready")) {
+                listed.remove(host.name());
+                continue;
+            } else if (!host.engine().status().idle()) {
+                // What comes back of a transaction is part of its entry.
+                continue;
+            }
+            Set<List<Object>> now = entries(host.engine(), null, null, null).stream()
+                    .flatMap(ScenarioHistoriesTest::facts)
+                    .collect(Collectors.toCollection(HashSet::new));
+            // What is taken back while a peer recovers cannot be kept.
+            List<Object> life = List.of(host.engine().stepSeries());
+            now.add(life);
+            if (listed.put(host.name(), now) instanceof Set<List<Object>> before && before.contains(life)) {
+                assertThat(Sets.difference(before, now))
+                        .as("lost at " + host.name())
+                        .isEmpty();
+            }
+        }
+    }
+
+    private static Stream<List<Object>> facts(HistoryQuery.Entry entry) {
+        List<Value> before = entry.before().row();
+        List<Value> after = entry.after().row();
+        Stream<Object> given = after == null
+                ? Stream.of("deleted")
+                : IntStream.range(0, after.size())
+                        .filter(c -> after.get(c).isReal()
+                                && (before == null || !before.get(c).equals(after.get(c))))
+                        .mapToObj(c -> List.of(c, after.get(c)));
+        return given.filter(_ -> entry.after().key().stream().allMatch(Value::isReal))
+                .map(fact -> List.of(
+                        entry.transaction(),
+                        entry.after().table().name(),
+                        entry.after().key(),
+                        fact));
     }
 
     private static void check(Engine engine, Peer peer) {

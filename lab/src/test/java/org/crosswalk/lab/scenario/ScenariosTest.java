@@ -10,8 +10,6 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.function.ThrowingConsumer;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 class ScenariosTest {
     private static final int SEEDS = 8;
@@ -21,13 +19,7 @@ class ScenariosTest {
         return all(Mode.VIRTUAL_TIME, scenario -> scenario.playInVirtualTime(0, SEEDS));
     }
 
-    @TestFactory
-    @Execution(ExecutionMode.CONCURRENT)
-    List<DynamicTest> onProcesses() throws IOException {
-        return all(Mode.PROCESSES, Scenario::playOnProcesses);
-    }
-
-    private static List<DynamicTest> all(Mode mode, ThrowingConsumer<Scenario> play) throws IOException {
+    static List<DynamicTest> all(Mode mode, ThrowingConsumer<Scenario> play) throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
         for (Path file : Scenario.filesIn(Path.of("..", "scenarios"))) {
             Scenario scenario = new Scenario(file);

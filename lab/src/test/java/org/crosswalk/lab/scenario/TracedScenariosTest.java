@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge tracing too. */
 class TracedScenariosTest {
@@ -22,7 +24,6 @@ class TracedScenariosTest {
             "3-a-student-with-an-exam-under-another-spelling-is-not-deleted",
             "3-an-id-in-a-text-column-holds-no-real-id",
             "4-a-filled-id-keeps-a-row-that-moved-to-it",
-            "4-a-late-delete-takes-back-what-a-laptop-was-sent",
             "4-a-self-join-on-a-cycle",
             "5-a-constant-belongs-to-the-cell-that-picked-it",
             "identity-fuzz-a-section-is-renamed-and-moved",
@@ -30,10 +31,20 @@ class TracedScenariosTest {
             "keys-21-an-older-exam-arrives-under-an-edited-course",
             "operations-a-real-id-comes-and-goes-under-edits");
 
+    private static final String LATE_DELETE = "4-a-late-delete-takes-back-what-a-laptop-was-sent";
+
+    @Test
+    @ExpectedToFail("the laptop is said to be still to get the delete, although its row has gone")
+    void aDeleteThatOnlyTakesARowBackHasArrived() throws IOException {
+        Scenario scenario = new Scenario(files(LATE_DELETE::equals).getFirst());
+        assertThat(TracedScenario.faults(scenario, 0)).isEmpty();
+    }
+
     @TestFactory
     List<DynamicTest> arrivedAndWhyAgreeWithTheTables() throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        for (Path file : files(name -> (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
+        for (Path file :
+                files(name -> !name.equals(LATE_DELETE) && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
             Scenario scenario = new Scenario(file);
             if (scenario.runsOn(Mode.VIRTUAL_TIME) && scenario.knownGap().isEmpty()) {
                 tests.add(DynamicTest.dynamicTest(

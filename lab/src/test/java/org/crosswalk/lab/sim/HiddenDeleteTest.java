@@ -78,6 +78,29 @@ class HiddenDeleteTest implements Observer {
         assertThat(atSouth("result")).isEqualTo(atSouth("course"));
     }
 
+    @Test
+    @ExpectedToFail("what a join makes of a gathered row is held with the match that first brought it")
+    void andWhileItsCourseShowsOnlyByItsSecondNotice() {
+        Network gathered = Networks.of("""
+            CREATE TABLE course (code INTEGER PRIMARY KEY);
+            CREATE TABLE notice (id INTEGER PRIMARY KEY CHECK (id < 100), course INTEGER);
+            CREATE TABLE exam (id INTEGER PRIMARY KEY, course INTEGER);
+            CREATE TABLE result (exam INTEGER PRIMARY KEY);
+            """, """
+            mapping a: north.notice(id: i, course: c) -> south.course(code: c), south.notice(id: i * 10).
+            mapping d: south.exam(id: i, course: c), south.course(code: c) -> south.result(exam: i).
+            """, "north", "south");
+        Cluster two = new Cluster(gathered, 1, Timing.USUAL, new Observer() {});
+        two.startAll();
+        two.commit("south", null, List.of(insert(Networks.table(gathered, "south", "exam"), 7, 1)));
+        for (int notice : List.of(10, 1)) {
+            two.runUntilQuiet();
+            two.commit("north", null, List.of(insert(Networks.table(gathered, "north", "notice"), notice, 1)));
+        }
+        two.runUntilQuiet();
+        assertThat(two.host("south").read().rows("result")).hasSize(1);
+    }
+
     @Override
     public void stepped(String peer, Step step, Tables tables) {
         boolean isOpen = tables.rows("course").values().stream().anyMatch(row -> row.contains(Networks.value("open")));

@@ -8,14 +8,18 @@ import static org.crosswalk.lab.sim.Networks.update;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One transaction of several messages enters grades, and closes the filter that would let them through at a relay. */
@@ -80,10 +84,11 @@ class RelayedHalfTest implements Observer {
         assertThat(toSouth.indexOf("private")).isNegative();
     }
 
-    @Test
-    void norVisitsThatEndInALaterSliceOfAFanOut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norVisitsThatEndInALaterSliceOfAFanOut(boolean byUpdate) {
         Network joined = network(
-                "mapping b: office.visit(student: s, campus: c), office.campus(name: c) -> north.visit(student: s, campus: c).");
+                "mapping b: office.visit(student: s, campus: c), office.campus(name: c, state: 'open') -> north.visit(student: s, campus: c).");
         Cluster fanning = new Cluster(joined, 1, Timing.USUAL, this);
         fanning.startAll();
         Table campus = Networks.table(joined, "office", "campus");
@@ -91,10 +96,14 @@ class RelayedHalfTest implements Observer {
                 .mapToObj(id -> insert(visit, id, "south"))
                 .toList();
         fanning.commit("office", null, visits);
-        fanning.commit("office", null, List.of(insert(campus, "south")));
+        fanning.commit("office", null, List.of(insert(campus, "south", "open")));
         fanning.runUntilQuiet();
         assertThat(fanning.host("north").tables().rows("visit")).hasSize(4 * STUDENTS);
-        List<Edit> edits = new ArrayList<>(List.of(new Edit.Delete(campus, List.of(Networks.value("south")))));
+        List<Value> south = List.of(Networks.value("south"));
+        List<Edit> edits = new ArrayList<>(List.of(
+                byUpdate
+                        ? new Edit.Update(campus, south, Map.of(1, Networks.value("closed")))
+                        : new Edit.Delete(campus, south)));
         IntStream.range(0, STUDENTS / 10).forEach(id -> edits.add(insert(exam, 40 * id, "private")));
         fanning.commit("office", null, edits);
         fanning.runUntilQuiet();
@@ -119,7 +128,7 @@ class RelayedHalfTest implements Observer {
         return Networks.of("""
             CREATE TABLE exam (student INTEGER PRIMARY KEY, grade TEXT);
             CREATE TABLE visit (student INTEGER PRIMARY KEY, campus TEXT);
-            CREATE TABLE campus (name TEXT PRIMARY KEY);
+            CREATE TABLE campus (name TEXT PRIMARY KEY, state TEXT);
             """, """
             mapping a: office.exam(student: s, grade: g) -> north.exam(student: s, grade: g).
             mapping c: north.exam(student: s, grade: g), north.visit(student: s, campus: 'south') -> south.exam(student: s, grade: g).

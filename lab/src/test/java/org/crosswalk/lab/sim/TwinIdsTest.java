@@ -8,7 +8,6 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backup is restored twice, on different days. A seed replays its lots, so both copies have the bad luck to draw the same. */
 class TwinIdsTest {
@@ -20,9 +19,21 @@ class TwinIdsTest {
             "laptop");
 
     @Test
-    @ExpectedToFail("only a random start tells the ids of two copies of one folder apart")
     void twoCopiesOfOneFolderMakeDifferentIdsOffline() {
         assertThat(firstIdOfACopy(DAY_MS)).isNotEqualTo(firstIdOfACopy(2 * DAY_MS));
+    }
+
+    @Test
+    void soDoTwoCopiesOfARunningMachine() {
+        assertThat(nextIdOfAMachine(DAY_MS)).isNotEqualTo(nextIdOfAMachine(2 * DAY_MS));
+    }
+
+    private static Value nextIdOfAMachine(long resumedAfterMs) {
+        Cluster cluster = new Cluster(NETWORK, 1, Timing.USUAL, new Observer() {});
+        cluster.host("laptop").start();
+        newId(cluster);
+        cluster.host("laptop").skewClock(resumedAfterMs);
+        return newId(cluster);
     }
 
     private static Value firstIdOfACopy(long laterMs) {
@@ -36,6 +47,10 @@ class TwinIdsTest {
         laptop.restore(backup);
         laptop.skewClock(laterMs);
         laptop.start();
+        return newId(cluster);
+    }
+
+    private static Value newId(Cluster cluster) {
         Outcome outcome =
                 cluster.commit("laptop", null, List.of(Networks.insert(Networks.table(NETWORK, "laptop", "exam"))));
         return ((Outcome.Committed) outcome).generated().getFirst().value();

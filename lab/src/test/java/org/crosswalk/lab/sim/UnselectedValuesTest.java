@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A target is sent only what its mapping selects. */
 class UnselectedValuesTest {
@@ -96,7 +95,6 @@ class UnselectedValuesTest {
     }
 
     @Test
-    @ExpectedToFail("one text cannot select just what several have selected, so it takes over their whole past")
     void norWhenOneMappingTakesThePlaceOfTwo() {
         Wiretap net = withAPast("north", LAW.replace("'Law'", "'Arts'") + VISITORS.replace("west", "south"), LAW);
 

@@ -57,6 +57,19 @@ class WaitingTest {
         assertEquals(List.of(), halves);
     }
 
+    @Test
+    void aDeletedRowsValuesDoNotExcuseItsStuckEnd() {
+        new Term(19).play();
+        assertEquals(List.of(), halves);
+    }
+
+    @Test
+    @ExpectedToFail("a notice has no values, so an exam with other credits looks like any that repeats its course")
+    void aPeerWaitsForAStuckExamThatGivesItsCourseOtherCredits() {
+        new Term(21).play();
+        assertEquals(List.of(), halves);
+    }
+
     private final class Term {
         private final int seed;
         private final SplittableRandom random;

@@ -25,10 +25,13 @@ class WithdrawnPlaceholderTest implements Observer {
         CREATE TABLE visit (student INTEGER PRIMARY KEY);
         CREATE TABLE visitor (id INTEGER PRIMARY KEY, passport TEXT);
             CREATE TABLE stay (student INTEGER PRIMARY KEY);
+        CREATE TABLE card (passport TEXT PRIMARY KEY);
+        CREATE TABLE loan (student INTEGER PRIMARY KEY);
         """, """
         mapping a: office.applicant(id: s) -> north.student(passport: p, nr: s).
         mapping b: north.student(nr: s, passport: p), north.visit(student: s) -> south.visitor(id: s, passport: p).
             mapping c: north.student(nr: s, passport: p), north.stay(student: s) -> south.student(nr: s, passport: p).
+        mapping d: north.student(nr: s, passport: p), north.loan(student: s) -> south.card(passport: p).
         """, "office", "north", "south");
     private final Table visit = Networks.table(network, "north", "visit");
     private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, this);
@@ -62,11 +65,21 @@ class WithdrawnPlaceholderTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("the neighbour may have entered rows of its own under that key, and those must follow the real id")
     void norIfItWasHerKeyThere() {
         Table stay = Networks.table(network, "north", "stay");
         commit("north", insert(stay, 1));
         commit("north", delete(stay, 1));
+        fillInThePassport();
+        assertThat(isPassportSent).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "the neighbour may have entered rows under that key, and has no name by which to find the real id later")
+    void norIfThatKeyCameWithoutHerNumber() {
+        Table loan = Networks.table(network, "north", "loan");
+        commit("north", insert(loan, 1));
+        commit("north", delete(loan, 1));
         fillInThePassport();
         assertThat(isPassportSent).isFalse();
     }

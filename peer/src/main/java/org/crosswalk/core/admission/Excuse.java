@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission;
 
+import java.util.Arrays;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
@@ -30,11 +31,22 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
     /** An end excuses only if it ends every copy, and a delete not while its row's origin may yet accept it. */
     public static @Nullable Excuse of(Plan plan, Change change, Tau edit, int via) {
         if ((change.kind == State.END && change.body.root().isNone())
-                || (change.kind == State.ERASE && mayBeAccepted(plan, change))) {
+                || (change.kind == State.ERASE && mayBeAccepted(plan, change))
+                || onlyRepeatsValues(change)) {
             return null;
         }
         int kind = change.kind == State.START && !change.body.exists() ? State.CHANGE : change.kind;
         return new Excuse(edit, change.rel.index, change.head, kind, cellsOf(change), via);
+    }
+
+    /** A row that leaves goes on giving its older values as a patch. That is no sign that the edit has got here. */
+    private static boolean onlyRepeatsValues(Change change) {
+        return change.kind == State.START
+                && !change.body.exists()
+                && !change.rel.isBindings()
+                && Arrays.stream(change.body.cells())
+                        .allMatch(cell -> cell == null
+                                || (cell.isInsert() && cell.author().isBefore(change.txn)));
     }
 
     /** A new row has not reached the columns that it leaves NULL. */

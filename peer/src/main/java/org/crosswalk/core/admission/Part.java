@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
@@ -68,9 +69,19 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
     }
 
     public static List<Part> allOf(Batch batch, Tau txn) {
+        return someOf(batch, txn, _ -> true);
+    }
+
+    /** Those whose serials pass the test. */
+    public static List<Part> someOf(Batch batch, Tau txn, LongPredicate test) {
         List<Part> parts = new ArrayList<>();
         Encoder prefix = Space.PART.key().tau(txn);
-        batch.forEach(prefix, (key, value) -> parts.add(read(txn, new Decoder(key, prefix.size()).number(), value)));
+        batch.forEach(prefix, (key, value) -> {
+            long serial = new Decoder(key, prefix.size()).number();
+            if (test.test(serial)) {
+                parts.add(read(txn, serial, value));
+            }
+        });
         return parts;
     }
 

@@ -94,7 +94,7 @@ public final class PendingWrite {
         weight += more;
     }
 
-    List<Long> serials() {
+    public List<Long> serials() {
         return serials;
     }
 

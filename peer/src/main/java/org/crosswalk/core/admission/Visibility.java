@@ -223,9 +223,26 @@ public final class Visibility implements Rows.Hiding, World {
         return event.died == 0 || isPending(event.died);
     }
 
+    boolean hasHadItsTurn(Event event) {
+        return !event.isAnti() && !isPending(event.born) && mayShow(event);
+    }
+
     @Override
     public boolean shows(Event event) {
-        return !event.isAnti() && !isPending(event.born) && mayShow(event) && !isHeld(event);
+        return hasHadItsTurn(event) && !isHeld(event);
+    }
+
+    @Override
+    public boolean alters(Event event) {
+        return moved().bringsHeldValue(event) || copies().isHeldCopy(event);
+    }
+
+    public LocalCopies copies() {
+        return new LocalCopies(plan, rows, this);
+    }
+
+    public MovedRows moved() {
+        return new MovedRows(rows, this);
     }
 
     public State state(Row row) {
@@ -239,7 +256,8 @@ public final class Visibility implements Rows.Hiding, World {
 
     private boolean hidesNothing(Row row) {
         for (int i = 0; i < row.events.size(); i++) {
-            if (shows(row.events.get(i)) != row.events.get(i).stands()) {
+            Event event = row.events.get(i);
+            if (shows(event) != event.stands() || alters(event)) {
                 return false;
             }
         }
@@ -251,13 +269,27 @@ public final class Visibility implements Rows.Hiding, World {
         fold(row, matches.exceptions(row), visitor);
     }
 
+    /** The caller has brought back the row's whole archive. Counted claims are left as their events say. */
+    State stateBefore(Row row, Tau tau) {
+        return fold(row, Set.of(), tau, (_, _) -> {});
+    }
+
     private State fold(Row row, Set<Event> exceptions, BiConsumer<State, Event> visitor) {
+        // A row that has moved back reads its own past.
+        if (row.hasArchive() && row.events.stream().anyMatch(this::alters)) {
+            rows.reach(row, Tau.NONE);
+        }
+        return fold(row, exceptions, Tau.NEVER, visitor);
+    }
+
+    private State fold(Row row, Set<Event> exceptions, Tau end, BiConsumer<State, Event> visitor) {
         State state = row.shownBase;
-        for (int i = 0; i < row.events.size(); i++) {
+        for (int i = 0; i < row.events.size() && row.events.get(i).tau.isBefore(end); i++) {
             Event event = row.events.get(i);
-            if (shows(event) != exceptions.contains(event)) {
-                visitor.accept(state, event);
-                state = event.appliedTo(state, row.rel);
+            if (shows(event) != exceptions.contains(event) || copies().showsAnyway(row, event)) {
+                Event shown = moved().asShown(row, event);
+                visitor.accept(state, shown);
+                state = shown.appliedTo(state, row.rel);
             }
         }
         return state;

@@ -70,11 +70,10 @@ public final class AliasEngine extends ForwardingEngine {
             case Edit.Update(var table, var key, var cells) -> new Edit.Update(table, aliases.meant(key), meant(cells));
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 new Edit.Delete(table, aliases.meant(key), isOnlyExpected);
-            case Edit.Expect(var table, var key, var cells, var orMerge) ->
-                new Edit.Expect(table, aliases.meant(key), cells == null ? null : meant(cells), orMerge);
+            case Edit.Expect expect -> expect.as(expect.table(), aliases.meant(expect.key()), this::meant);
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table, aliases.meant(key));
-            case Edit.Reason _, Edit.Arrival _, Edit.Author _ -> edit;
+            case Edit.Reason _, Edit.Terms _, Edit.Arrival _, Edit.Author _ -> edit;
         };
     }
 
@@ -150,7 +149,8 @@ public final class AliasEngine extends ForwardingEngine {
     @Override
     public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
         return shownHistory(
-                question.about(question.table(), question.key() == null ? null : aliases.meant(question.key())));
+                question.about(question.table(), question.key() == null ? null : aliases.meant(question.key())),
+                entry -> entry.map(this::shown));
     }
 
     @Override
@@ -168,8 +168,8 @@ public final class AliasEngine extends ForwardingEngine {
     }
 
     private Ready.Answer shown(Ready.Answer answer) {
-        return answer.outcome() instanceof Outcome.Refused(String code, String message)
-                ? new Ready.Answer(answer.request(), new Outcome.Refused(code, aliases.shown(message)))
+        return answer.outcome() instanceof Outcome.Refused(String code, String message, var edits)
+                ? new Ready.Answer(answer.request(), new Outcome.Refused(code, aliases.shown(message), edits))
                 : answer;
     }
 

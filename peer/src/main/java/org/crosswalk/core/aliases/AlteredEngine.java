@@ -42,20 +42,22 @@ public final class AlteredEngine extends ForwardingEngine {
     private final Map<String, Table> tables;
 
     private final List<Mapping> storedMappings;
+    private final DroppedColumns dropped;
     private final Map<Long, List<Edit>> unanswered = new HashMap<>();
 
     private AlteredEngine(Engine core, Peer peer, Network stored) {
         super(core);
         tables =
                 Maps.uniqueIndex(peer.tables().values(), table -> table.stored().name());
-        storedMappings = stored.mappings();
+        storedMappings = stored.mappingsOf(peer.name());
+        dropped = new DroppedColumns(stored, peer.name());
     }
 
     /** The function opens the engine for a network of stored tables. */
     public static Engine open(Network network, String peer, Function<Network, Engine> opening) {
         Network stored = network.stored();
         Engine core = opening.apply(stored);
-        return stored.peers().equals(network.peers()) ? core : new AlteredEngine(core, network.peer(peer), stored);
+        return network.line().stored() == null ? core : new AlteredEngine(core, network.peer(peer), stored);
     }
 
     @Override
@@ -78,12 +80,12 @@ public final class AlteredEngine extends ForwardingEngine {
                 new Edit.Update(table.stored(), key, stored(table, cells));
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 new Edit.Delete(table.stored(), key, isOnlyExpected);
-            case Edit.Expect(var table, var key, var cells, var orMerge) ->
-                new Edit.Expect(table.stored(), key, cells == null ? null : stored(table, cells), orMerge);
+            case Edit.Expect expect ->
+                expect.as(expect.table().stored(), expect.key(), cells -> stored(expect.table(), cells));
             case Edit.Undo(var transaction, var table, var key) ->
                 new Edit.Undo(transaction, table == null ? null : table.stored(), key);
             case Edit.Author(var rights) -> new Edit.Author(rights.stored());
-            case Edit.Reason _, Edit.Arrival _ -> edit;
+            case Edit.Reason _, Edit.Terms _, Edit.Arrival _ -> edit;
         };
     }
 
@@ -164,8 +166,10 @@ public final class AlteredEngine extends ForwardingEngine {
 
     @Override
     public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
-        return shownHistory(question.about(
-                question.table() == null ? null : question.table().stored(), question.key()));
+        return shownHistory(
+                question.about(
+                        question.table() == null ? null : question.table().stored(), question.key()),
+                entry -> entry.map(stored -> dropped.addTo(shown(stored), stored, entry.time())));
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.Search;
 import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** What all engines do alike that show the rows of another in a different form. */
@@ -32,13 +33,11 @@ abstract class ForwardingEngine implements Engine {
 
     abstract @Nullable Loss shown(Loss loss);
 
-    final Optional<Iterator<List<HistoryQuery.Entry>>> shownHistory(HistoryQuery asStored) {
+    final Optional<Iterator<List<HistoryQuery.Entry>>> shownHistory(
+            HistoryQuery asStored, UnaryOperator<HistoryQuery.Entry> form) {
         return core.history(asStored)
                 .map(found -> Iterators.transform(
-                        found,
-                        some -> some.stream()
-                                .map(entry -> entry.map(this::shown))
-                                .toList()));
+                        found, some -> some.stream().map(form).toList()));
     }
 
     @Override
@@ -125,6 +124,11 @@ abstract class ForwardingEngine implements Engine {
     @Override
     public void close() {
         core.close();
+    }
+
+    @Override
+    public void knowOf(Network later) {
+        core.knowOf(later);
     }
 
     @Override

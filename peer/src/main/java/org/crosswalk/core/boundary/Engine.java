@@ -21,6 +21,7 @@ import org.crosswalk.model.api.Status;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ public interface Engine {
 
     /** Drops large work that is under way. It takes no more turns. */
     void close();
+
+    /** Lets its answers name the laptops and mappings of later editions, which it does not need. */
+    void knowOf(Network later);
 
     /** Whether the peer is to be opened anew, since its upgrade is due for the next stage. Any thread may ask. */
     default boolean isToBeReopened() {

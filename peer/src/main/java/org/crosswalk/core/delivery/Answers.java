@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -33,13 +35,19 @@ final class Answers {
     private final Pages pages;
     private final Trees trees;
     private final Sealer sealer;
+    private final Repairs repairs;
     private final Riders riders;
+    private final LongSupplier clockMs;
     private final SequencedSet<Debt> due = new LinkedHashSet<>();
 
     /** Debts with news of what was stuck. An answer repeats all its notices, so long ones are given again only now and then. */
     private final Set<Debt> refined = new LinkedHashSet<>();
 
+    /** The roots among them that stay stuck. Theirs go to all followers, so they wait as {@link Refinements} do. */
+    private final Postponed<Debt> refinedRoots = new Postponed<>();
+
     private final LateAnswers lateAnswers;
+    private long rootsDueMs = Long.MAX_VALUE;
     private long longAnswersDueMs;
 
     Answers(
@@ -50,7 +58,9 @@ final class Answers {
             List<Link> links,
             Pages pages,
             Trees trees,
-            Sealer sealer) {
+            Sealer sealer,
+            Repairs repairs,
+            LongSupplier clockMs) {
         this.plan = plan;
         self = plan.self;
         this.isLaptop = isLaptop;
@@ -59,9 +69,11 @@ final class Answers {
         this.pages = pages;
         this.trees = trees;
         this.sealer = sealer;
+        this.repairs = repairs;
+        this.clockMs = clockMs;
         lateAnswers = new LateAnswers(pages);
         riders = new Riders(batch, pages);
-        pages.onStuckOrFree = insert -> riders.changed(insert, wave -> due.add(trees.root(wave)));
+        pages.onStuckOrFree = insert -> riders.changed(insert, wave -> reviewRiders(wave, insert));
     }
 
     /** It may have nothing open any more. */
@@ -71,11 +83,33 @@ final class Answers {
 
     /** One of its entries that were stuck has been answered. */
     void refine(Debt debt) {
-        refined.add(debt);
+        if (!debt.entries.isEmpty() && mayPostpone(debt)) {
+            refinedRoots.add(debt, clockMs.getAsLong());
+        } else {
+            refined.add(debt);
+        }
+    }
+
+    /** A rider that is new must be on the page at once. One that is left over only names an insert which no longer waits. */
+    private void reviewRiders(Tau wave, Tau insert) {
+        Debt root = trees.root(wave);
+        boolean staysStuck = !root.entries.isEmpty() || riders.hasStuck(wave);
+        if (!pages.isStuck(insert) && staysStuck && mayPostpone(root)) {
+            refinedRoots.add(root, clockMs.getAsLong());
+        } else {
+            due.add(root);
+        }
+    }
+
+    private boolean mayPostpone(Debt debt) {
+        return debt.from == null
+                && !isLaptop
+                && !debt.wave.isRepair()
+                && pages.refinements.patienceMs() >= LONG_ANSWERS_EVERY_MS;
     }
 
     boolean isIdle() {
-        return lateAnswers.isEmpty() && refined.isEmpty();
+        return lateAnswers.isEmpty() && refined.isEmpty() && refinedRoots.isEmpty();
     }
 
     /** For a message from a root: notes the changes whose rows' inserts are stuck, or may come to be. */
@@ -109,7 +143,10 @@ final class Answers {
 
     private Encoder describe(Entry entry, long token, Encoder out) {
         Message message = Message.decode(trees.body(entry));
-        if (message.is(Message.SWEEP) && sealer.hasLoggedBetween(markBefore(message.wave()), message.wave())) {
+        if (message.wave().isRepair()) {
+            repairs.keepWhatNeedsNotices(message, token == Notice.PUT_OFF);
+        }
+        if (message.is(Message.SWEEP) && !repairs.unsealedIn(message.wave()).isEmpty()) {
             // Only its answer says how far those have got that the neighbour had from an earlier life.
             Notice.writeAnything(plan, entry.link.peer, token, out);
         } else {
@@ -138,11 +175,14 @@ final class Answers {
         if (!refined.isEmpty()) {
             admitRefined(nowMs);
         }
+        rootsDueMs = refinedRoots.takeDue(nowMs, pages.refinements.patienceMs(), due::add);
+
         boolean mustSync = false;
         while (!due.isEmpty()) {
             Debt debt = due.removeFirst();
             // A rider may have brought it here. Once it is put away, this object no longer stands for it.
             refined.remove(debt);
+            refinedRoots.remove(debt);
             if (debt.open == 0 && debt.from == null) {
                 mustSync |= publish(debt);
             } else if (debt.open == 0 && debt.from != null && debt.feed == debt.from.feed) {
@@ -155,7 +195,11 @@ final class Answers {
 
     /** Returns when to look again. */
     long spreadLate(long nowMs) {
-        return Math.min(refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs, lateAnswers.spread(nowMs));
+        return Longs.min(
+                refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs,
+                rootsDueMs,
+                lateAnswers.spread(nowMs),
+                pages.refinements.apply(nowMs));
     }
 
     private void admitRefined(long nowMs) {
@@ -204,7 +248,9 @@ final class Answers {
     /** Returns whether it has changed what must be on disk. */
     private boolean publish(Debt root) {
         byte[] notices = isLaptop && !root.wave.equals(meta.repair) ? Batch.NOTHING : notices(root);
-        boolean isNews = !isLaptop && pages.publish(root.wave, forPage(root.wave, notices), meta.clock);
+        boolean isNews = root.wave.isRepair()
+                ? repairs.publish(root.wave, notices)
+                : !isLaptop && pages.publish(root.wave, riders.addTo(notices, root.wave), meta.clock);
         sealer.answered(root.wave);
         for (int i = 0; i < links.size() && !root.laptopSeqs.isEmpty(); i++) {
             Link laptop = links.get(i);
@@ -214,39 +260,6 @@ final class Answers {
             }
         }
         trees.putAway(root);
-        if (root.wave.equals(meta.repair) && Notice.isAllPutOff(notices)) {
-            endRepair();
-            return true;
-        }
         return isNews;
-    }
-
-    private byte[] forPage(Tau wave, byte[] ofEntries) {
-        byte[] notices = riders.addTo(ofEntries, wave);
-        if (!wave.isRepair() || notices.length == 0) {
-            return notices;
-        }
-        return Notice.after(markBefore(wave), notices);
-    }
-
-    /** How far the earlier lives of a repair's origin had sealed. */
-    private Tau markBefore(Tau repair) {
-        return pages.isStuck(repair) ? Notice.markOf(pages.notices(repair)) : pages.mark(repair.origin());
-    }
-
-    /** The repair has done what the waves of earlier lives had left stuck. */
-    private void endRepair() {
-        meta.repair = Tau.NONE;
-        if (!isLaptop) {
-            List<Tau> stuck = new ArrayList<>();
-            pages.forEachOpen(stuck::add);
-            stuck.stream()
-                    .filter(wave -> sealer.hasRootsOf(wave.origin()) && !trees.hasRoot(wave))
-                    .forEach(wave -> pages.publish(wave, Batch.NOTHING, meta.clock));
-        }
-        for (Link link : links) {
-            link.deferred = 0;
-            link.isChanged = link.owesHello = true;
-        }
     }
 }

@@ -47,10 +47,15 @@ final class BacklogPace {
         return (long) nextMs / FRAME_MS * FRAME_MS;
     }
 
-    /** They go a little faster than they are answered, so that it is still their number that holds them back. */
-    Departure depart(int weight, int unanswered, long nowMs) {
+    /**
+     * They go a little faster than they are answered, so that it is still their number that holds them back.
+     *
+     * @param lateMs for how long this peer could take no turn. What was to leave meanwhile leaves now
+     */
+    Departure depart(int weight, int unanswered, long nowMs, long lateMs) {
         double share = Math.min(1, (double) weight / Math.max(1, changes));
-        nextMs = Math.max(nextMs, (double) (nowMs - FRAME_MS)) + 0.75 * share * Math.min(lastAnswerMs, ANSWER_MS);
+        nextMs = Math.max(nextMs, (double) (nowMs - Math.max(FRAME_MS, lateMs)))
+                + 0.75 * share * Math.min(lastAnswerMs, ANSWER_MS);
         return new Departure(nowMs, unanswered, queued);
     }
 

@@ -54,6 +54,7 @@ public final class Delivery {
     private long wakeAtMs;
     private long timeOuts;
     private int nextToTake;
+    private boolean wasOffline;
 
     public Delivery(Plan plan, Batch batch, Meta meta, Limits limits, byte[] peerKey, Taker taker) {
         this.plan = plan;
@@ -62,7 +63,7 @@ public final class Delivery {
         this.taker = taker;
         links = links(plan, batch, strain);
         links.forEach(link -> byPeer.put(link.peer, link));
-        pages = new Pages(plan, batch, links);
+        pages = new Pages(plan, batch, meta, links);
         deposits = new Deposits(plan.self, batch, meta, links, peerKey, this::nowMs, this::wallMs);
         String self = plan.peers.get(plan.self);
         boolean isLaptop = links.size() == 1 && isLaptopOf(plan, self, links.getFirst().name);
@@ -162,6 +163,19 @@ public final class Delivery {
         nowMs = beginMs;
         wallMs = timeOfDayMs;
         strain.begin(beginMs, wakeAtMs);
+        if (wasOffline && !meta.isOffline) {
+            awaitNeighbours();
+        }
+        wasOffline = meta.isOffline;
+    }
+
+    /** It was this peer that was away. Else the backlog of the first to connect would be stuck again on its way to the others. */
+    private void awaitNeighbours() {
+        for (Link link : links) {
+            if (link.entryCount == 0 && !link.isGreeted && !link.isRecovering && !link.isClosed) {
+                link.presence.awaitAnew(nowMs);
+            }
+        }
     }
 
     /** Takes about so many changes, from the links in turn. Returns whether some are left. */
@@ -187,7 +201,7 @@ public final class Delivery {
         link.taken = next.seq();
         link.untoldBytes += next.body().length;
         link.isChanged = true;
-        outboxes.requireSync();
+        outboxes.syncUnlessRecovering();
         Message message = next.body().length == 0
                 ? new Message(next.flags(), Tau.NONE, Tau.NONE, List.of(), List.of())
                 : Message.decode(next.body());
@@ -207,6 +221,7 @@ public final class Delivery {
 
     /** This peer has its rows back. What it has taken so far is answered once its repair has arrived everywhere. */
     public void recovered() {
+        outboxes.repairs.noticeThoseOfLaptops();
         for (Link link : links) {
             link.deferred = link.taken;
             link.isChanged = link.owesHello = true;
@@ -215,9 +230,12 @@ public final class Delivery {
 
     /** Gives up on the neighbours whose time is over, gives the answers that are due, and seals. */
     public void settle() {
+        boolean isBusy = false;
         for (int i = 0; i < links.size(); i++) {
             watch(links.get(i));
+            isBusy |= links.get(i).presence.wasEitherBusyLately(nowMs);
         }
+        pages.refinements.noteBusy(isBusy, nowMs);
         wakeAtMs = outboxes.settle();
     }
 
@@ -260,6 +278,7 @@ public final class Delivery {
         }
         if (link.owesHello && link.connection != Link.NO_CONNECTION) {
             link.owesHello = false;
+            outboxes.syncUnlessRecovering();
             frames.add(new Ready.Frame(
                     link.name, link.connection, greetings.hello(link).encode()));
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 
@@ -18,6 +19,9 @@ import org.crosswalk.model.value.Tau;
  * <p>A peer that has had nothing of an origin should list what is stuck on its way too. So all other neighbours are told as <i>guests</i>,
  * but only while this peer knows of few notices in all. However large an outage is, that is the most that it costs a peer which it does not
  * concern.
+ *
+ * <p>After a few faults most neighbours follow an origin only because of a hello or a request. While peers are busy with a large outage, those
+ * are told seldom, unless they lack a seal. By then many waves are closed, and they never hear of those.
  */
 final class Followers {
     static final int FEW_BYTES = 16 << 10;
@@ -25,8 +29,11 @@ final class Followers {
     /** Notices that no seal takes along are gathered for so long, since each goes to all followers. */
     private static final long NOTICES_EVERY_MS = 300;
 
+    /** Peers may have stopped being busy. */
+    private static final long LOOK_EVERY_MS = 1_000;
+
     /** What one connection is known to have of one page, and what it waits for. */
-    private static final class Follower {
+    private final class Follower {
         final Link link;
         final PriorityQueue<Tau> wants = new PriorityQueue<>(2);
         Tau mark = Tau.NONE;
@@ -38,6 +45,15 @@ final class Followers {
 
         /** It is sent no message until it has been told this. */
         Tau owed = Tau.NONE;
+
+        /** A transaction waits there, or beyond it, for a seal up to this one. */
+        Tau urgent = Tau.NONE;
+
+        /** It gets changes of the origin by this connection, or keeps the page for its writer. */
+        boolean isDirect;
+
+        /** Since when it has had news to be told. */
+        long behindSinceMs = Long.MAX_VALUE;
 
         boolean isGuest = true;
         boolean hasName;
@@ -54,16 +70,21 @@ final class Followers {
                     || (mark.isBefore(asked) && mark.isBefore(sealed));
         }
 
+        boolean isInAHurry(boolean isDue) {
+            return isDirect || link.isLaptop || (isDue && mark.isBefore(urgent));
+        }
+
         boolean awaitsRoom(Page page) {
             return version < page.version() && link.room() == 0;
         }
 
         /** A laptop is told only what it has been sent all of, since nothing for it is ever stuck. */
         boolean isPutOff() {
-            return link.isLaptop && link.hasBacklog() && !link.isRecovering;
+            return link.isLaptop && (link.hasBacklog() || meta.isRecovering) && !link.isRecovering;
         }
     }
 
+    private final Meta meta;
     private final List<Link> links;
     private final Map<Page, List<Follower>> byPage = new HashMap<>();
     private final Set<Page> toTell = new LinkedHashSet<>();
@@ -71,7 +92,8 @@ final class Followers {
     private long nextNoticesMs;
     private boolean isIdle = true;
 
-    Followers(List<Link> links) {
+    Followers(Meta meta, List<Link> links) {
+        this.meta = meta;
         this.links = links;
     }
 
@@ -102,7 +124,9 @@ final class Followers {
 
     /** Returns the mark that the neighbour is known to have. */
     Tau follow(Link link, Page page) {
-        return follower(link, page).mark;
+        Follower follower = follower(link, page);
+        follower.isDirect = true;
+        return follower.mark;
     }
 
     /** A hello has listed the page. */
@@ -116,6 +140,18 @@ final class Followers {
 
     void mention(Link link, Page page, Tau stamp) {
         Follower follower = follower(link, page);
+        follower.isDirect = true;
+        want(follower, page, stamp);
+    }
+
+    /** A hello has said that the neighbour waits for this seal. */
+    void await(Link link, Page page, Tau stamp) {
+        Follower follower = follower(link, page);
+        follower.urgent = Tau.max(follower.urgent, stamp);
+        want(follower, page, stamp);
+    }
+
+    private void want(Follower follower, Page page, Tau stamp) {
         if (stamp.isAfter(follower.mark)) {
             follower.wants.add(stamp);
             toTell.add(page);
@@ -133,8 +169,9 @@ final class Followers {
                 .anyMatch(follower -> follower.link == link && follower.mark.isBefore(follower.owed));
     }
 
-    void asked(Link link, Page page, Tau upTo) {
+    void asked(Link link, Page page, Tau upTo, boolean isUrgent) {
         Follower follower = follower(link, page);
+        follower.urgent = isUrgent ? Tau.max(follower.urgent, upTo) : follower.urgent;
         follower.asked = Tau.max(follower.asked, upTo);
         toTell.add(page);
     }
@@ -150,6 +187,7 @@ final class Followers {
             if (follower.link == link) {
                 follower.mark = Tau.max(follower.mark, mark);
                 follower.version = Math.max(follower.version, version);
+                follower.behindSinceMs = follower.version >= page.version() ? Long.MAX_VALUE : follower.behindSinceMs;
             }
         }
     }
@@ -164,6 +202,11 @@ final class Followers {
 
     void grown(long bytes) {
         noticeBytes += bytes;
+    }
+
+    /** Of all pages. */
+    long noticeBytes() {
+        return noticeBytes;
     }
 
     void inviteGuests(Page page) {
@@ -195,15 +238,15 @@ final class Followers {
         return isIdle;
     }
 
-    /** Returns when to look again. */
-    long tell(long nowMs) {
+    /** Returns when to look again. News for those that are in no hurry waits for so long. */
+    long tell(long nowMs, long patienceMs) {
         long wakeAtMs = Long.MAX_VALUE;
         boolean tellsNotices = nowMs >= nextNoticesMs;
         for (Iterator<Page> pages = toTell.iterator(); pages.hasNext(); ) {
             Page page = pages.next();
             boolean isTold = true;
             for (Follower follower : of(page)) {
-                long againAtMs = tell(page, follower, nowMs, tellsNotices);
+                long againAtMs = tell(page, follower, nowMs, tellsNotices, patienceMs);
                 isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff() && !follower.awaitsRoom(page);
                 wakeAtMs = Math.min(wakeAtMs, againAtMs);
             }
@@ -215,7 +258,7 @@ final class Followers {
         return wakeAtMs;
     }
 
-    private long tell(Page page, Follower follower, long nowMs, boolean tellsNotices) {
+    private long tell(Page page, Follower follower, long nowMs, boolean tellsNotices, long patienceMs) {
         if (follower.isPutOff()) {
             if (follower.isDue(follower.allowed)) {
                 follower.mark = follower.allowed;
@@ -230,6 +273,10 @@ final class Followers {
         // A guest may hear nothing more, and would then ask for the seals of the notices that it has.
         if (follower.isGuest && page.mayHaveUnsealed()) {
             return Long.MAX_VALUE;
+        }
+        follower.behindSinceMs = Math.min(follower.behindSinceMs, nowMs);
+        if (!follower.isInAHurry(isDue) && nowMs < follower.behindSinceMs + patienceMs && page.hasStuck()) {
+            return Math.min(follower.behindSinceMs + patienceMs, nowMs + LOOK_EVERY_MS);
         }
         if (!isDue && !tellsNotices) {
             return nextNoticesMs;
@@ -261,6 +308,7 @@ final class Followers {
         boolean isAll = follower.version >= page.version();
         out.tau(isAll ? page.mark() : Tau.NONE);
         if (isAll) {
+            follower.behindSinceMs = Long.MAX_VALUE;
             follower.mark = Tau.max(follower.mark, page.mark());
         }
     }

@@ -1,5 +1,8 @@
 package org.crosswalk.core.delivery;
 
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
@@ -10,6 +13,9 @@ import org.crosswalk.model.value.Tau;
 final class FrameChecks {
     private final Plan plan;
     private final HeadChecks heads;
+
+    /** Since the last turn. Many neighbours may tell the same before it is taken. */
+    private final Set<ByteBuffer> soundNotices = new HashSet<>();
 
     FrameChecks(Plan plan) {
         this.plan = plan;
@@ -51,8 +57,16 @@ final class FrameChecks {
     }
 
     byte[] notices(byte[] notices) {
-        Notice.read(notices);
+        ByteBuffer bytes = ByteBuffer.wrap(notices);
+        if (!soundNotices.contains(bytes)) {
+            Notice.read(notices);
+            soundNotices.add(bytes);
+        }
         return notices;
+    }
+
+    void forgetNotices() {
+        soundNotices.clear();
     }
 
     /** An empty body is of a message for an earlier life. */

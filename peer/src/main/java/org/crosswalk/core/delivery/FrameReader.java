@@ -51,6 +51,7 @@ final class FrameReader {
     }
 
     private void take(Link link, Header header, List<Runnable> sections) {
+        checks.forgetNotices();
         if (!link.isGreeted || header.life() != link.life || header.yourLife() != meta.life) {
             return;
         }
@@ -86,7 +87,7 @@ final class FrameReader {
                 Tau wave = checks.stamp(in.tau());
                 long token = in.fixed64();
                 byte[] notices = checks.notices(in.bytes());
-                yield () -> delivery.pages.refine(wave, token, notices);
+                yield () -> delivery.pages.refinements.add(wave, token, notices, delivery.nowMs());
             }
             case MESSAGE -> {
                 Link.Incoming message = new Link.Incoming(in.number(), in.octet(), checks.message(link, in.bytes()));

@@ -97,7 +97,9 @@ final class FrameWriter {
         link.window.add(entry, body.length);
         link.unsent--;
         entry.body = null;
-        entry.departure = link.isBehind() ? link.pace.depart(entry.weight, link.window.unanswered(), nowMs) : null;
+        entry.departure = link.isBehind()
+                ? link.pace.depart(entry.weight, link.window.unanswered(), nowMs, strain.lateMs())
+                : null;
         return true;
     }
 

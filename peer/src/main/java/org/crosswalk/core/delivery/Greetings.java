@@ -69,6 +69,7 @@ final class Greetings {
                 link.edition,
                 meta.life,
                 meta.run,
+                meta.version(),
                 link.life,
                 meta.clock,
                 link.taken,
@@ -99,6 +100,12 @@ final class Greetings {
         }
         link.notePacedTaken(taken);
         link.presence.greeted(nowMs, hello.run() != link.heardRun);
+        // Another run may be an old copy's, which has yet to be told what was heard before.
+        if (link.heardRun == 0 || link.heardRun == hello.run()) {
+            link.heardRun = hello.run();
+            link.heardSerial = hello.serial();
+            link.isChanged = true;
+        }
         if (!link.isGreeted) {
             link.flow.restart();
             link.pace.restart();

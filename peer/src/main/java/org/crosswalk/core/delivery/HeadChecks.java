@@ -37,8 +37,7 @@ final class HeadChecks {
     }
 
     private Written written(int head) {
-        List<Mapping.Atom> texts = plan.atlas.numbers.versions().stream()
-                .filter(version -> version.number() == head / Plan.HEADS - 1)
+        List<Mapping.Atom> texts = plan.atlas.numbers.texts().get(head / Plan.HEADS - 1).stream()
                 .map(version -> version.mapping().head().get(head % Plan.HEADS))
                 .toList();
         List<HeadConstant> constants = texts.getLast().terms().stream()

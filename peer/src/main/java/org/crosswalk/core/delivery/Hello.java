@@ -9,6 +9,7 @@ import org.crosswalk.model.value.Tau;
  * The first frame of a connection. It is said again when its sender's life, or what it has put off, changes.
  *
  * @param firstDefinition its fingerprint. A peer that had missed a change before it was upgraded has another
+ * @param serial with {@code run}, the state of the sender's disk. A hello answers messages, so an old copy must be known by it too
  * @param yourLife the addressee's life, as far as the sender knows
  * @param taken the last of that life's messages that the sender has taken
  * @param yourRun with {@code yourSerial}, the latest state of the addressee's disk that the sender has heard of
@@ -20,6 +21,7 @@ record Hello(
         Tau edition,
         long life,
         long run,
+        long serial,
         long yourLife,
         long clock,
         long taken,
@@ -40,6 +42,7 @@ record Hello(
                 .tau(edition)
                 .number(life)
                 .number(run)
+                .number(serial)
                 .number(yourLife)
                 .number(clock)
                 .number(taken)
@@ -55,6 +58,7 @@ record Hello(
         return new Hello(
                 in.fixed64(),
                 in.tau(),
+                in.number(),
                 in.number(),
                 in.number(),
                 in.number(),

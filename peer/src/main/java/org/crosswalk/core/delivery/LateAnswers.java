@@ -1,7 +1,8 @@
 package org.crosswalk.core.delivery;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.crosswalk.model.value.Tau;
 
 /**
@@ -17,40 +18,44 @@ final class LateAnswers {
     /** Answers that are due close together are spread in one turn. */
     private static final long GATHER_MS = 100;
 
-    private record Answer(Tau wave, long token, byte[] notices) {}
-
-    private record Look(Answer answer, long dueMs, long pageVersion, int number) {}
+    private record Answer(Tau wave, byte[] notices, long pageVersion, int looks) {}
 
     private final Pages pages;
-    private final Deque<Look> looks = new ArrayDeque<>();
+    private final Postponed<Long> tokens = new Postponed<>();
+
+    /** The latest answer to each message. */
+    private final Map<Long, Answer> byToken = new HashMap<>();
 
     LateAnswers(Pages pages) {
         this.pages = pages;
     }
 
     boolean isEmpty() {
-        return looks.isEmpty();
+        return tokens.isEmpty();
     }
 
     void add(Tau wave, long token, byte[] notices, long nowMs) {
-        lookLater(new Answer(wave, token, notices), 1, nowMs);
+        lookLater(wave, token, notices, byToken.get(token) instanceof Answer earlier ? earlier.looks : 1, nowMs);
     }
 
-    private void lookLater(Answer answer, int number, long nowMs) {
-        looks.add(new Look(answer, nowMs + PATIENCE_MS, pages.version(answer.wave.origin()), number));
+    private void lookLater(Tau wave, long token, byte[] notices, int looks, long nowMs) {
+        tokens.add(token, nowMs);
+        byToken.put(token, new Answer(wave, notices, pages.version(wave.origin()), looks));
     }
 
     /** Returns when to look again. */
     long spread(long nowMs) {
-        while (!looks.isEmpty() && looks.getFirst().dueMs <= nowMs) {
-            Look look = looks.removeFirst();
-            Answer answer = look.answer;
-            if (look.number == MOST_LOOKS || look.pageVersion == pages.version(answer.wave.origin())) {
-                pages.refine(answer.wave, answer.token, answer.notices);
-            } else if (pages.isStuck(answer.wave)) {
-                lookLater(answer, look.number + 1, nowMs);
-            }
+        long waitMs = Math.max(PATIENCE_MS, 2 * pages.refinements.patienceMs());
+        long dueMs = tokens.takeDue(nowMs, waitMs, token -> look(token, nowMs));
+        return tokens.isEmpty() ? dueMs : dueMs + GATHER_MS;
+    }
+
+    private void look(long token, long nowMs) {
+        Answer answer = Objects.requireNonNull(byToken.remove(token));
+        if (answer.looks == MOST_LOOKS || answer.pageVersion == pages.version(answer.wave.origin())) {
+            pages.refinements.add(answer.wave, token, answer.notices, nowMs);
+        } else if (pages.isStuck(answer.wave)) {
+            lookLater(answer.wave, token, answer.notices, answer.looks + 1, nowMs);
         }
-        return looks.isEmpty() ? Long.MAX_VALUE : looks.getFirst().dueMs + GATHER_MS;
     }
 }

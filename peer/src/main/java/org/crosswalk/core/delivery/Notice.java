@@ -1,15 +1,16 @@
 package org.crosswalk.core.delivery;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
-import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -55,6 +56,8 @@ public record Notice(
         }
     }
 
+    public record StuckMessage(int from, int to, boolean isPutOff) {}
+
     /** One group with no notice. */
     static final byte[] NONE = new Encoder()
             .fixed64(0)
@@ -86,13 +89,17 @@ public record Notice(
         return in.tau();
     }
 
-    static boolean isAllPutOff(byte[] bytes) {
-        for (Decoder in = new Decoder(bytes); in.hasMore(); in.bytes()) {
-            if (in.fixed64() != PUT_OFF) {
-                return false;
+    /** Where each of a repair's messages is stuck, also if it has no notice. */
+    static List<StuckMessage> messagesOf(byte[] bytes) {
+        List<StuckMessage> messages = new ArrayList<>();
+        for (Decoder in = new Decoder(bytes); in.hasMore(); ) {
+            long token = in.fixed64();
+            Decoder group = new Decoder(in.bytes());
+            if (token != UNSEALED) {
+                messages.add(new StuckMessage(group.integer(), group.integer(), token == PUT_OFF));
             }
         }
-        return true;
+        return messages;
     }
 
     public static long link(int from, int to) {
@@ -110,27 +117,30 @@ public record Notice(
                 new Encoder().number(link(from, to)).number(life).number(seq).toBytes());
     }
 
-    /** With the notices of one message replaced, or null if it has none of that. */
-    static byte @Nullable [] replace(byte[] bytes, long token, byte[] by) {
-        Encoder out = new Encoder();
-        boolean isFound = false;
-        for (Decoder in = new Decoder(bytes); in.hasMore(); ) {
-            long each = in.fixed64();
+    /** With the notices of some messages replaced, also within what replaces them. Each is replaced once, and then added to {@code used}. */
+    static byte[] replace(byte[] bytes, Map<Long, byte[]> byToken, Map<Long, byte[]> used) {
+        Encoder out = new Encoder(bytes.length);
+        Deque<Decoder> rest = new ArrayDeque<>(List.of(new Decoder(bytes)));
+        while (rest.peek() instanceof Decoder in) {
+            if (!in.hasMore()) {
+                rest.pop();
+                continue;
+            }
+
+            long token = in.fixed64();
             byte[] group = in.bytes();
-            isFound |= each == token;
-            out = each == token ? out.raw(by) : out.fixed64(each).bytes(group);
+            if (!(byToken.get(token) instanceof byte[] by)) {
+                out.fixed64(token).bytes(group);
+            } else if (used.put(token, by) == null) {
+                rest.push(new Decoder(by));
+            }
         }
-        return isFound ? out.toBytes() : null;
+        return out.toBytes();
     }
 
     static void write(
             Pages.Listener describer, int from, int to, long token, Tau insert, Message message, Encoder all) {
-        Set<Notice> notices = new LinkedHashSet<>();
-        for (Change change : message.changes()) {
-            if (describer.describe(to, message.wave(), insert, change) instanceof Notice notice) {
-                notices.add(notice);
-            }
-        }
+        Collection<Notice> notices = describer.describe(to, insert, message);
         if (!notices.isEmpty() || message.is(Message.REPAIR)) {
             all.fixed64(token).bytes(NoticeGroup.write(from, to, insert, notices));
         }
@@ -139,7 +149,9 @@ public record Notice(
     /** Says that any change of this peer's mappings to a neighbour may be stuck. */
     static void writeAnything(Plan plan, int to, long token, Encoder all) {
         List<Effect> anything = List.of(new Effect(Effect.ANYTHING, Route.EMPTY));
-        List<Notice> notices = IntStream.range(0, plan.mappings.size())
+        List<Notice> notices = plan.atlas
+                .numbers
+                .mappingsOf(plan.self)
                 .filter(number -> plan.peer(plan.mappings.get(number).source()) == plan.self
                         && plan.peer(plan.mappings.get(number).target()) == to)
                 .mapToObj(plan::heads)

@@ -48,6 +48,7 @@ public final class Outboxes {
     final Trees trees;
     private final QueueOrder order;
     private final Sealer sealer;
+    final Repairs repairs;
     private final Answers answers;
     private final Repetitions repetitions;
 
@@ -78,9 +79,15 @@ public final class Outboxes {
         trees = new Trees(batch, links, clockMs);
         order = new QueueOrder(plan, batch);
         sealer = new Sealer(self, isLaptop, batch, meta, links, pages, deposits);
-        answers = new Answers(plan, isLaptop, batch, meta, links, pages, trees, sealer);
+        repairs = new Repairs(plan, isLaptop, meta, links, pages, deposits, trees, sealer);
+        answers = new Answers(plan, isLaptop, batch, meta, links, pages, trees, sealer, repairs, clockMs);
         repetitions = new Repetitions(trees, answers::review);
         trees.load(entry -> setOpen(entry, true));
+    }
+
+    /** See {@link Sealer#notePart}. */
+    public void notePart(Tau stamp, boolean hasMore) {
+        sealer.notePart(stamp, hasMore);
     }
 
     public Debt root(Tau wave) {
@@ -161,7 +168,7 @@ public final class Outboxes {
         Entry entry = trees.add(
                 link, seq, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
         entry.awaitedBy = link.isLaptop && wave.origin() == link.peer && !entry.isRepair ? cause : null;
-        mustSync = true;
+        syncUnlessRecovering();
         link.pace.noteQueued(entry.weight);
         if (entry.cause != null && entry.cause.from == null && !isLaptop && !entry.isRepair) {
             answers.addRiders(entry, wave, changes);
@@ -194,7 +201,7 @@ public final class Outboxes {
 
     /** See {@link Message#launched}. */
     private Tau launched(Link link, Tau wave) {
-        if (link.isLaptop) {
+        if (link.isLaptop && !meta.isRecovering) {
             return pages.lastWhole(wave.origin());
         }
         if (!isLaptop || meta.isRecovering) {
@@ -260,7 +267,7 @@ public final class Outboxes {
         if (link.isLaptop) {
             sealer.launched(link, message.launched());
         }
-        if (meta.isRecovering && !message.is(Message.REPAIR)) {
+        if (repairs.putsOff(message)) {
             return null;
         }
         if (message.is(Message.FIRST)) {
@@ -327,27 +334,28 @@ public final class Outboxes {
             entry.departure = null;
         }
         entry.notices = notices;
-        if (entry.cause != null && entry.isOpen) {
-            answers.review(entry.cause);
-        } else if (entry.cause != null) {
-            answers.refine(entry.cause);
-        }
-        setOpen(entry, false);
         if (notices == null) {
             if (QueueOrder.mayBePassed(seq)) {
                 order.free(link, seq, Message.decode(trees.body(entry)));
             }
             trees.remove(entry);
         }
+        // A start finds debts by their entries, so one that has lost its last must be answered in this turn.
+        if (entry.cause != null && entry.isOpen) {
+            answers.review(entry.cause);
+        } else if (entry.cause != null) {
+            answers.refine(entry.cause);
+        }
+        setOpen(entry, false);
     }
 
     /** At a hello: what the neighbour has taken and does not owe is done, unless it has gone into its repair. */
     void closeTaken(Link link, long taken, Set<Long> owed, long deferred) {
         List<Long> done = new ArrayList<>();
         List<Long> putOff = new ArrayList<>();
-        trees.scan(link, 0, (seq, isRepair) -> {
+        trees.scan(link, 0, seq -> {
             if (seq <= taken && !owed.contains(seq)) {
-                (!isRepair && seq <= deferred ? putOff : done).add(seq);
+                (seq <= deferred ? putOff : done).add(seq);
             }
             return seq <= taken;
         });
@@ -360,7 +368,7 @@ public final class Outboxes {
         boolean isFirst = !link.window.hasBegun();
         link.window.restartAfter(taken);
         link.unsent = link.entryCount;
-        trees.scan(link, 0, (seq, _) -> {
+        trees.scan(link, 0, seq -> {
             link.unsent -= seq <= taken ? 1 : 0;
             return seq <= taken;
         });
@@ -399,6 +407,7 @@ public final class Outboxes {
     long settle() {
         repetitions.advance();
         mustSync |= answers.give(clockMs.getAsLong());
+        mustSync |= repairs.endIfInACircle();
         sealer.seal();
         long lateMs = answers.spreadLate(clockMs.getAsLong());
         return repetitions.isDue() ? clockMs.getAsLong() : lateMs;
@@ -411,6 +420,11 @@ public final class Outboxes {
     /** This turn's frames rest on something that it has written. */
     void requireSync() {
         mustSync = true;
+    }
+
+    /** A recovery that is cut short begins anew, and is sent all again. */
+    void syncUnlessRecovering() {
+        mustSync |= !meta.isRecovering;
     }
 
     boolean takeNeedToSync() {

@@ -87,6 +87,9 @@ final class Page {
     private Tau firstStuck = Tau.NEVER;
     private Tau lastStuck = Tau.NONE;
 
+    /** It may be free by now. */
+    Tau lastStuckRepair = Tau.NONE;
+
     /** The wave that was last looked up or stored, and its version. Most are asked about several times in a row. */
     private Tau lastWave = Tau.NONE;
 
@@ -304,6 +307,7 @@ final class Page {
         } else if (isStuck) {
             firstStuck = Tau.min(firstStuck, wave);
             lastStuck = Tau.max(lastStuck, wave);
+            lastStuckRepair = wave.isRepair() ? Tau.max(lastStuckRepair, wave) : lastStuckRepair;
         }
     }
 

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -25,6 +24,9 @@ final class PageRequests {
     /** Peers with different editions may disagree about the way. */
     private static final int MOST_HOPS = 1_000;
 
+    /** A request for an overdue seal is urgent for so many hops. After those it is most likely trying each link of a partition. */
+    private static final int URGENT_HOPS = 12;
+
     /** Links come and go together. */
     private static final long EVERY_MS = 500;
 
@@ -32,6 +34,10 @@ final class PageRequests {
     private static final long ONE_ORIGIN_EVERY_MS = 3_000;
 
     record Request(Tau wave, int hopsLeft, Set<Long> broken) {
+        boolean isUrgent() {
+            return hopsLeft >= MOST_HOPS - URGENT_HOPS;
+        }
+
         void write(Encoder out) {
             out.tau(wave).number(hopsLeft).list(broken, out::number);
         }
@@ -48,6 +54,9 @@ final class PageRequests {
 
     /** By origin, the latest wave that was asked for here. */
     private final Map<Integer, Tau> sought = new TreeMap<>();
+
+    /** The same of the urgent requests. */
+    private final Map<Integer, Tau> urgent = new HashMap<>();
 
     private final Set<Integer> toAsk = new TreeSet<>();
 
@@ -68,25 +77,29 @@ final class PageRequests {
         this.plan = plan;
         this.links = links;
         this.pages = pages;
-        routes = new Routes(plan.peers.size(), this::neighbours);
+        routes = new Routes(plan.peers.size(), plan.atlas.numbers.neighbours()::get);
     }
 
-    private int[] neighbours(int peer) {
-        return plan.atlas.numbers.fate(peer) != Fate.IN_FORCE
-                ? new int[0]
-                : plan.network.neighbours(plan.peers.get(peer)).stream()
-                        .mapToInt(plan::peer)
-                        .toArray();
-    }
-
-    void ask(Tau wave) {
-        sought.merge(wave.origin(), wave, Tau::max);
+    void ask(Tau wave, boolean isUrgent) {
+        seek(wave, isUrgent);
         toAsk.add(wave.origin());
     }
 
     void pass(Request request) {
-        sought.merge(request.wave.origin(), request.wave, Tau::max);
+        seek(request.wave, request.isUrgent());
         send(request);
+    }
+
+    private void seek(Tau wave, boolean isUrgent) {
+        sought.merge(wave.origin(), wave, Tau::max);
+        if (isUrgent) {
+            urgent.merge(wave.origin(), wave, Tau::max);
+        }
+    }
+
+    /** The neighbour has forgotten what it was asked, even if it is back within this turn. */
+    void disconnected(Link link) {
+        present.clear(link.index);
     }
 
     void told(Link link, int origin) {
@@ -104,6 +117,7 @@ final class PageRequests {
             if (link.isPresent() && !present.get(i)) {
                 present.set(i);
                 lost.clear(i);
+                askForStuck(link, known);
                 toldBy.putIfAbsent(link, new HashSet<>());
                 askAgain();
             } else if (!link.isPresent()) {
@@ -116,15 +130,33 @@ final class PageRequests {
         }
     }
 
-    /** What was stuck when it last told of it may never be closed by it. Before its first word, it may have told of anything. */
+    /**
+     * It can no longer say what of its origins is stuck on the way here, nor close what was. Before its first word, it may have told of
+     * anything that is stuck.
+     */
     private void lost(Link link, Iterable<Page> known) {
         Set<Integer> told = toldBy.get(link);
         for (Page page : known) {
-            if (page.hasStuck() && (told == null || told.contains(page.origin))) {
-                ask(Tau.stamp(0, page.origin));
+            if (told == null ? page.hasStuck() : told.contains(page.origin)) {
+                askForNews(page);
             }
         }
         askAgain();
+    }
+
+    /** In a power cut it may have lost a page that it had told of, and then no longer follows that. */
+    private void askForStuck(Link link, Iterable<Page> known) {
+        Set<Integer> told = toldBy.get(link);
+        for (Page page : known) {
+            if (page.hasStuck() && (told == null || told.contains(page.origin))) {
+                askForNews(page);
+            }
+        }
+    }
+
+    /** A peer on the way whose copy is older takes this to be missing too, so it keeps the request. */
+    private void askForNews(Page page) {
+        ask(Tau.stamp(page.mark().clock() + 1, page.origin), false);
     }
 
     private void askAgain() {
@@ -158,7 +190,9 @@ final class PageRequests {
             } else if (nowMs >= againAtMs.getOrDefault(origin, nowMs)) {
                 origins.remove();
                 againAtMs.put(origin, nowMs + ONE_ORIGIN_EVERY_MS);
-                send(new Request(wave, MOST_HOPS, Set.of()));
+                boolean isUrgent = urgent.get(origin) instanceof Tau overdue
+                        && !pages.apply(origin).isSealed(overdue);
+                send(new Request(wave, isUrgent ? MOST_HOPS : MOST_HOPS - URGENT_HOPS, Set.of()));
             }
         }
         return toAsk.isEmpty() ? Long.MAX_VALUE : nextMs;

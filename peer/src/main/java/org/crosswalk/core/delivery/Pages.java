@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Numbers;
-import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -34,9 +34,8 @@ public final class Pages {
         /** No wave before this one waits here. */
         Tau firstHidden();
 
-        /** The notice of a change that is stuck on its way to a neighbour, or null. */
-        @Nullable
-        Notice describe(int to, Tau wave, Tau insert, Change change);
+        /** The notices of a message that is stuck on its way to a neighbour. */
+        Collection<Notice> describe(int to, Tau insert, Message message);
     }
 
     /** What a neighbour tells of a page. It has the name once on a connection. */
@@ -99,6 +98,8 @@ public final class Pages {
     public final Words words;
     Consumer<Tau> onStuckOrFree = _ -> {};
 
+    final Refinements refinements;
+
     private final Plan plan;
     private final Batch batch;
     private final List<Link> links;
@@ -109,12 +110,16 @@ public final class Pages {
     private final Set<Page> changed = new LinkedHashSet<>();
     private long activity;
 
-    Pages(Plan plan, Batch batch, List<Link> links) {
+    Pages(Plan plan, Batch batch, Meta meta, List<Link> links) {
         this.plan = plan;
         this.batch = batch;
         this.links = links;
-        followers = new Followers(links);
+        followers = new Followers(meta, links);
         requests = new PageRequests(plan, links, this::page);
+        refinements = new Refinements(this::page, followers, wave -> {
+            activity++;
+            listener.noticed(wave);
+        });
         words = new Words(batch, links);
         batch.forEach(
                 Space.PAGE.key(),
@@ -177,8 +182,15 @@ public final class Pages {
     }
 
     /** Has the page of this wave come by a way that works, for as long as the wave is not sealed or any of its origin is stuck. */
-    public void askAround(Tau wave) {
-        requests.ask(wave);
+    public void askAround(Tau wave, boolean isUrgent) {
+        requests.ask(wave, isUrgent);
+    }
+
+    /** Tells a neighbour of an origin's notices from now on, although it may never have had anything of that. */
+    public void invite(int neighbour, int origin) {
+        links.stream()
+                .filter(link -> link.peer == neighbour && link.isGreeted && !link.isLaptop)
+                .forEach(link -> follow(link, origin));
     }
 
     /** From now on, every new connection is to tell of this origin's page. */
@@ -201,6 +213,12 @@ public final class Pages {
     /** All of an origin's waves up to this one have arrived everywhere. */
     Tau lastWhole(int origin) {
         return page(origin).lastWhole();
+    }
+
+    /** Empty unless a repair of this peer's is known to be stuck. */
+    public List<Notice.StuckMessage> stuckInRepairOf(int origin) {
+        Tau repair = page(origin).lastStuckRepair;
+        return repair.isSome() && isStuck(repair) ? Notice.messagesOf(notices(repair)) : List.of();
     }
 
     long version(int origin) {
@@ -228,20 +246,6 @@ public final class Pages {
         }
     }
 
-    /** Puts the addressee's answer in place of one message's notices. Both are true, and only the writer closes the wave. */
-    void refine(Tau wave, long token, byte[] by) {
-        Page page = page(wave.origin());
-        if (page.isStuck(wave) && Notice.replace(page.notices(wave), token, by) instanceof byte[] refined) {
-            page.restate(wave, refined.length > 0 ? refined : Notice.NONE);
-            activity++;
-            listener.noticed(wave);
-            followers
-                    .audience(page)
-                    .forEach(link ->
-                            link.say(Section.REFINE).tau(wave).fixed64(token).bytes(by));
-        }
-    }
-
     void take(Link link, Telling telling) {
         Page page = page(telling.origin);
         name(page, telling.name);
@@ -262,7 +266,7 @@ public final class Pages {
     }
 
     void take(Link link, PageRequests.Request request) {
-        followers.asked(link, page(request.wave().origin()), request.wave());
+        followers.asked(link, page(request.wave().origin()), request.wave(), request.isUrgent());
         requests.pass(request);
     }
 
@@ -271,7 +275,7 @@ public final class Pages {
             followers.admit(link, page(known.origin), known.isFollowed);
             followers.has(link, page(known.origin), known.mark, known.version);
         }
-        summary.awaited.forEach(wave -> mention(link, wave));
+        summary.awaited.forEach(wave -> followers.await(link, page(wave.origin()), wave));
     }
 
     Summary summary() {
@@ -307,6 +311,7 @@ public final class Pages {
 
     void disconnected(Link link) {
         followers.forget(link);
+        requests.disconnected(link);
     }
 
     /** Ends a turn. Returns when to look again. */
@@ -314,11 +319,12 @@ public final class Pages {
         changed.forEach(Page::save);
         changed.clear();
         requests.watchLinks(pages.values());
-        return Math.min(requests.send(nowMs), followers.tell(nowMs));
+        return Math.min(
+                requests.send(nowMs), followers.tell(nowMs, refinements.isBusy() ? refinements.patienceMs() : 0));
     }
 
     boolean isIdle() {
-        return followers.isIdle() && requests.isIdle();
+        return followers.isIdle() && refinements.isIdle() && requests.isIdle();
     }
 
     long activity() {

@@ -12,6 +12,7 @@ package org.crosswalk.core.delivery;
  * SILENT to AWAITED   the same process is heard again within 6 s
  * SILENT to BEHIND    it is heard later, or has restarted
  * BEHIND to AWAITED   it has been sent its whole backlog, and has taken all but the last 2 s of that, or either end is busy
+ * any to AWAITED      this peer ends its work offline, and has nothing queued for it
  * </pre>
  *
  * <p>A busy neighbour is never absent. Going on without one costs notices, and sets the origins free to commit more, so under overload it
@@ -52,6 +53,10 @@ final class Presence {
 
     boolean wasHeardLately(long nowMs) {
         return nowMs < progressMs + PATIENCE_MS;
+    }
+
+    boolean wasEitherBusyLately(long nowMs) {
+        return busyAtMs() > nowMs - PATIENCE_MS;
     }
 
     /** When either end was last busy. */
@@ -113,6 +118,12 @@ final class Presence {
         boolean mayBeStrained = isConnected ? !wasHeardLately(nowMs) : busyAtMs() + PATIENCE_MS > progressMs;
         state = mayBeStrained ? State.SILENT : State.BEHIND;
         timedOutMs = nowMs;
+    }
+
+    /** It has the usual time to connect, as after a start. */
+    void awaitAnew(long nowMs) {
+        state = State.AWAITED;
+        progressMs = nowMs;
     }
 
     void fallBehind() {

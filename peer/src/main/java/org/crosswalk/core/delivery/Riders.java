@@ -50,6 +50,10 @@ final class Riders {
         batch.put(key(wave, insert).fixed64(message), notices);
     }
 
+    boolean hasStuck(Tau wave) {
+        return byWave.getOrDefault(wave, Set.of()).stream().anyMatch(pages::isStuck);
+    }
+
     /** A wave's notices, with its riders. */
     byte[] addTo(byte[] notices, Tau wave) {
         if (!byWave.containsKey(wave)) {

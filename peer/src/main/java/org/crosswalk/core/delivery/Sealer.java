@@ -1,6 +1,5 @@
 package org.crosswalk.core.delivery;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +26,9 @@ final class Sealer {
         Tau repair = Tau.NONE;
     }
 
+    private static final String FIRST_PART = "first part";
+    private static final String LAST_PART = "last part";
+
     private final int self;
     private final boolean isLaptop;
     private final Batch batch;
@@ -36,6 +38,9 @@ final class Sealer {
     private final Deposits deposits;
     private final Map<Integer, Origin> origins = new TreeMap<>();
 
+    /** Of the latest own transactions that are to show together. No mark lies between the two. The last is none until it has come. */
+    private Tau firstPart, lastPart;
+
     Sealer(int self, boolean isLaptop, Batch batch, Meta meta, List<Link> links, Pages pages, Deposits deposits) {
         this.self = self;
         this.isLaptop = isLaptop;
@@ -44,6 +49,8 @@ final class Sealer {
         this.links = links;
         this.pages = pages;
         this.deposits = deposits;
+        firstPart = batch.tau(FIRST_PART);
+        lastPart = batch.tau(LAST_PART);
         origins.put(self, new Origin());
         for (Link link : links) {
             if (link.isLaptop) {
@@ -67,12 +74,6 @@ final class Sealer {
         return origins.containsKey(peer);
     }
 
-    boolean hasLoggedBetween(Tau after, Tau before) {
-        List<Tau> first = new ArrayList<>(1);
-        deposits.log().scan(after, (stamp, _) -> !first.add(stamp));
-        return first.stream().anyMatch(stamp -> stamp.isBefore(before) && !stamp.isOld());
-    }
-
     boolean hasUnanswered(Link laptop) {
         return !origin(laptop.peer).unanswered.isEmpty();
     }
@@ -87,6 +88,24 @@ final class Sealer {
                     .filter(link -> link.isGreeted && (!link.isLaptop || link.equals(laptop)))
                     .forEach(link -> pages.mention(link, upTo));
         }
+    }
+
+    /** An own transaction says whether more are to show with it. */
+    void notePart(Tau stamp, boolean hasMore) {
+        if (hasMore && (firstPart.isNone() || (lastPart.isSome() && pages.isSealed(lastPart)))) {
+            firstPart = stamp;
+        }
+        if (hasMore || lastPart.isNone()) {
+            lastPart = hasMore ? Tau.NONE : stamp;
+        }
+        batch.setTau(FIRST_PART, firstPart);
+        batch.setTau(LAST_PART, lastPart);
+    }
+
+    private Tau outsideParts(Tau mark) {
+        boolean isAmongThem =
+                firstPart.isSome() && mark.isAtLeast(firstPart) && (lastPart.isNone() || mark.isBefore(lastPart));
+        return isAmongThem ? firstPart.previous() : mark;
     }
 
     void opened(Tau wave) {
@@ -109,11 +128,10 @@ final class Sealer {
         origins.forEach((peer, origin) -> {
             if (!origin.unanswered.contains(origin.repair)) {
                 Tau upTo = Tau.min(lastLaunched(peer, origin), deposits.lastSealable(peer));
-                pages.seal(
-                        peer,
-                        origin.unanswered.isEmpty()
-                                ? upTo
-                                : Tau.min(upTo, origin.unanswered.first().previous()));
+                Tau mark = origin.unanswered.isEmpty()
+                        ? upTo
+                        : Tau.min(upTo, origin.unanswered.first().previous());
+                pages.seal(peer, peer == self ? outsideParts(mark) : mark);
             }
         });
     }
@@ -126,6 +144,6 @@ final class Sealer {
             // No more will come from a retired laptop. A mark cannot be taken back, and the laptop may be put back.
             origin.launched = Tau.stamp(meta.clock, peer);
         }
-        return meta.repair.isSome() ? Tau.NONE : origin.launched;
+        return origin.launched;
     }
 }

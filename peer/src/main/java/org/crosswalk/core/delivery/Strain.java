@@ -11,16 +11,20 @@ final class Strain {
 
     private long nowMs;
     private long excessMs;
+    private long lastTurnMs;
+    private long lateMs;
     private long busyAtMs = Long.MIN_VALUE;
     private long awakeSinceMs = Long.MIN_VALUE;
 
     void took(long ms) {
         excessMs += ms;
+        lastTurnMs = ms;
     }
 
     /** A turn begins, which was planned for no later than {@code dueMs}. */
     void begin(long beginMs, long dueMs) {
         excessMs = Math.clamp(excessMs - (beginMs - nowMs) / 2, 0, MOST_MS);
+        lateMs = Math.max(lastTurnMs, beginMs - Math.max(dueMs, nowMs));
         if (beginMs - OVERSLEPT_MS > Math.max(dueMs, nowMs)) {
             awakeSinceMs = beginMs;
         }
@@ -32,6 +36,11 @@ final class Strain {
 
     boolean isBusy() {
         return excessMs >= BUSY_MS;
+    }
+
+    /** By how much this turn may be later than it was wanted. */
+    long lateMs() {
+        return lateMs;
     }
 
     long busyAtMs() {

@@ -24,11 +24,6 @@ final class Trees {
     /** A stored cause begins with one of these, or with the feed that its message came by. */
     private static final int ROOT = 0, NO_CAUSE = 1;
 
-    interface EntryVisitor {
-        /** Returns whether to go on. */
-        boolean visit(long seq, boolean isRepair);
-    }
-
     private final Batch batch;
     private final List<Link> links;
     private final LongSupplier clockMs;
@@ -175,7 +170,7 @@ final class Trees {
             return next;
         }
         long[] found = {0};
-        scan(link, seq + 1, (next, _) -> {
+        scan(link, seq + 1, next -> {
             found[0] = next;
             return false;
         });
@@ -183,11 +178,8 @@ final class Trees {
     }
 
     /** Brings nothing into the heap. */
-    void scan(Link link, long from, EntryVisitor visitor) {
-        batch.scan(
-                Space.OUTBOX.key().number(link.index),
-                entryKey(link, from),
-                (key, record) -> visitor.visit(seqOf(key), afterWeight(record).flag()));
+    void scan(Link link, long from, LongPredicate visitor) {
+        batch.scan(Space.OUTBOX.key().number(link.index), entryKey(link, from), (key, _) -> visitor.test(seqOf(key)));
     }
 
     byte[] body(Entry entry) {

@@ -3,16 +3,19 @@ package org.crosswalk.core.deposits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** A peer's three parts in deposits: it has its own log copied, keeps what it is given, and passes on the logs of those that ask. */
 public final class Deposits {
@@ -34,6 +37,8 @@ public final class Deposits {
     private final Map<Integer, Relay> relays = new TreeMap<>();
     /** By neighbour, then by origin: the last deposit that is not confirmed. */
     private final List<Map<Integer, Tau>> unconfirmed = new ArrayList<>();
+
+    private @Nullable Unlogged unlogged;
 
     public Deposits(
             int self,
@@ -85,6 +90,18 @@ public final class Deposits {
         return log;
     }
 
+    /** The stamps between these two that this disk has of the later one's origin. */
+    public List<Tau> stampsBetween(Tau after, Tau before) {
+        List<Tau> stamps = new ArrayList<>();
+        BiPredicate<Tau, byte[]> visitor = (stamp, _) -> stamp.isBefore(before) && stamps.add(stamp);
+        if (before.origin() == self) {
+            log.scan(after, visitor);
+        } else {
+            kept.scanLogOf(before.origin(), after, visitor);
+        }
+        return stamps;
+    }
+
     /** How far this peer's transactions, or those of a laptop of its, have enough copies. {@link Tau#NEVER} if all have. */
     public Tau lastSealable(int origin) {
         if (origin == self) {
@@ -97,6 +114,9 @@ public final class Deposits {
     public long send() {
         boolean mayMessagesFollow = returns.send();
         mayMessagesFollow |= shown.send();
+        if (unlogged != null && meta.isRecovering) {
+            neighbours.forEach(unlogged::sendTo);
+        }
         long wakeAtMs = mayMessagesFollow ? nowMs.getAsLong() : Long.MAX_VALUE;
         wakeAtMs = Math.min(wakeAtMs, own.send(nowMs.getAsLong()));
         for (Relay relay : relays.values()) {
@@ -119,20 +139,9 @@ public final class Deposits {
         return forwarding.sendAhead(neighbour, message, named);
     }
 
-    /** Whether a neighbour can be sent an entry in this turn. */
-    public boolean hasRoomAt(String name) {
-        return named(name).anyMatch(one -> one.isGreeted() && !one.isFormer() && one.room() > 0);
-    }
-
-    /** Has a neighbour keep an own transaction that is yet to be logged. It is not confirmed, and so counts as on one disk. */
-    public void sendUnlogged(String name, Tau stamp, byte[] entry) {
-        named(name)
-                .forEach(keeper ->
-                        DepositSection.FORWARD.sayTo(keeper).tau(stamp).bytes(log.toLeave(stamp, entry)));
-    }
-
-    private Stream<? extends Neighbour> named(String name) {
-        return neighbours.stream().filter(one -> one.name().equals(name));
+    /** Has the neighbours keep the own transactions that are yet to be logged. The function gives the next one after a stamp. */
+    public void copyUnlogged(Function<Tau, Optional<Map.Entry<Tau, byte[]>>> entryAfter) {
+        unlogged = new Unlogged(log, entryAfter);
     }
 
     /** Returns whether messages may follow. A neighbour that recovers first gets the logs that went with its disk. */
@@ -201,6 +210,9 @@ public final class Deposits {
         returns.disconnected(neighbour);
         forwarding.disconnected(neighbour);
         shown.disconnected(neighbour);
+        if (unlogged != null) {
+            unlogged.disconnected(neighbour);
+        }
     }
 
     /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */
@@ -262,6 +274,11 @@ public final class Deposits {
     /** Whether a transaction of this peer's has come back after it had gone on without it. It then has to start over. */
     public boolean hasMissedOwnEntry() {
         return returns.hasMissedOwnEntry();
+    }
+
+    /** Whether any neighbour is left to keep its log. */
+    public boolean hasKeepers() {
+        return !own.isAlone();
     }
 
     /** How many own transactions would go with this disk, at most. */

@@ -52,7 +52,7 @@ final class OwnCopies {
         return cleared.isAtLeast(meta.lastLogged) || isAlone() ? Tau.NEVER : cleared;
     }
 
-    private boolean isAlone() {
+    boolean isAlone() {
         return neighbours.stream().allMatch(Neighbour::isFormer);
     }
 

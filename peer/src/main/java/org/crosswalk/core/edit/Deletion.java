@@ -14,7 +14,7 @@ import org.crosswalk.model.value.Value;
 
 /** Finds the lives that a delete ends, each with the latest support that its author saw, or 0 if nothing is to be deleted elsewhere. */
 record Deletion(Rows rows, Visibility visibility, Constraints constraints, Tables shown, Tables all) {
-    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone. */
+    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone, or its author has known it as one row. */
     void forEachPart(Draft draft, Image row, BiConsumer<Image.Piece, Tau> erase) {
         boolean travels = draft.isDeleted || row.own() == null;
         Tau latest = row.witnesses().stream()
@@ -28,6 +28,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
             Value id = shown.binding.local(part.key().getFirst());
             boolean staysNamed = draft.rel.naming() != null
                     && row.own() != null
+                    && !(draft.isDeleted && draft.isRecognised)
                     && !id.isReal()
                     && !part.equals(row.own())
                     && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.model.network.Table;
@@ -38,6 +39,9 @@ final class Draft {
     @Nullable
     Map<Integer, Value> seen = Map.of();
 
+    /** Its author has known it as one row, however many peers have entered it. */
+    boolean isRecognised;
+
     boolean isDeleted;
     /** So many rows had been looked at when it was deleted. */
     int deletedAfter;
@@ -52,6 +56,9 @@ final class Draft {
     /** By which key, if it was there. */
     @Nullable
     List<Value> namedAs;
+
+    /** The number of the last edit that has written it. */
+    int lastEdit;
 
     /** The action of a foreign key has changed it. */
     boolean isActedOn;
@@ -83,6 +90,14 @@ final class Draft {
         return base == null || base.values()[column].equals(read) ? null : read;
     }
 
+    /** Such a value may have shown only by a binding, which goes when the row parts. A reference stays with its parent. */
+    void typeRepeatedValues() {
+        typed.or(repeated);
+        repeated.stream()
+                .filter(column -> !rel.isReference[column])
+                .forEach(column -> spelled[column] = values[column]);
+    }
+
     boolean hasTyped(int[] columns) {
         for (int column : columns) {
             if (typed.get(column)) {
@@ -94,5 +109,25 @@ final class Draft {
 
     boolean hasTypedAValue() {
         return typed.stream().anyMatch(column -> rel.keyPlace[column] < 0);
+    }
+
+    /** An upsert names all cells of its row. One that repeats an entered value, with no other waiting behind a hold, is no news. */
+    boolean isRepeated(@Nullable Image unhidden, int column, Value value) {
+        return base != null
+                && (seen != null || base.own() != null)
+                && unhidden != null
+                && values[column].equals(value)
+                && unhidden.values()[column].equals(value)
+                && (value instanceof Value.Null || base.winner(column).kind() == Cell.Kind.ENTERED);
+    }
+
+    void requireValues() {
+        for (int c = 0; c < rel.width; c++) {
+            Table.Column column = rel.table.columns().get(c);
+            Editor.require(
+                    !column.notNull() || !(values[c] instanceof Value.Null),
+                    "not_null",
+                    () -> rel.table.title() + "." + column.name() + " must not be NULL");
+        }
     }
 }

@@ -10,12 +10,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.request.Expectations;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +107,37 @@ final class Drafts {
             if (columns.of(values) instanceof Value[] some) {
                 places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2))
                         .add(draft);
+            }
+        }
+    }
+
+    /** No action may have reached a row that its author did not know of. */
+    void requireExpected(List<Edit.Expect> expects) {
+        Set<List<Object>> expected = expects.stream()
+                .map(expect -> List.<Object>of(expect.table().name(), expect.key()))
+                .collect(Collectors.toSet());
+        for (Draft draft : drafts) {
+            if (draft.isActedOn && !draft.isNamed && draft.base != null) {
+                Table table = draft.rel.table;
+                List<Value> key = draft.base.at(draft.rel.key);
+                Editor.require(
+                        expected.contains(List.of(table.name(), key)),
+                        Expectations.STALE,
+                        () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
+            }
+        }
+    }
+
+    /** Before a second row gets these UNIQUE values, the children of the first are told whose they are. */
+    void pinChildren(Rel rel, Value[] values) {
+        for (Reference reference : constraints.of(rel).children()) {
+            Value[] wanted =
+                    reference.parent().id() == constraints.of(rel).key().id()
+                            ? null
+                            : reference.parent().of(values);
+            for (Draft parent : find(reference.parent(), wanted)) {
+                find(reference.child(), wanted)
+                        .forEach(child -> child.parents.putIfAbsent(reference.declared(), parent));
             }
         }
     }

@@ -9,19 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
-import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.KeyedEdit;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
-import org.crosswalk.core.request.Expectations;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -39,6 +36,10 @@ public final class EditRunner {
     private final Map<Value, Value> fills = new HashMap<>();
     private final List<Runnable> restrictions = new ArrayList<>();
     private boolean actsOnlyOnExpected;
+    private int edits;
+    /** The number of the last that may have changed what a placeholder stands for. */
+    private int lastRebinding;
+
     private Permission permission = new Permission(null);
 
     EditRunner(Plan plan, Constraints constraints, Tables shown, Tables all) {
@@ -55,6 +56,8 @@ public final class EditRunner {
 
     public void run(Edit.OfRow edit) {
         Rel rel = plan.rel(edit.table().name());
+        edits++;
+        lastRebinding = rel.speaksHere() ? edits : lastRebinding;
         switch (edit) {
             case Edit.Insert insert -> insert(rel, insert.cells());
             case Edit.Upsert upsert -> upsert(rel, upsert.cells());
@@ -74,6 +77,30 @@ public final class EditRunner {
         change(draft, null);
     }
 
+    /** The row that an author has known for a while, which may be an own one that is held by now. */
+    @Nullable
+    Image recall(Edit.Expect expect) {
+        Rel rel = plan.rel(expect.table().name());
+        Draft draft = findEvenIfHeld(rel, expect.key());
+        if (draft == null) {
+            return null;
+        }
+        draft.isRecognised = true;
+        return draft.base;
+    }
+
+    private @Nullable Draft findEvenIfHeld(Rel rel, List<Value> key) {
+        Draft draft = find(rel, key);
+        if (draft == null
+                && shown.row(rel, key) == null
+                && all.row(rel, key) instanceof Image held
+                && held.own() != null) {
+            drafts.open(held).isHeld = true;
+            return find(rel, key);
+        }
+        return draft;
+    }
+
     /** Before the first edit. */
     void noteSeen(Edit.Expect expect) {
         if (find(plan.rel(expect.table().name()), expect.key()) instanceof Draft draft) {
@@ -81,24 +108,9 @@ public final class EditRunner {
         }
     }
 
-    /** If a delete has asked for that, no action may have reached a row that its author did not know of. */
-    void requireExpected(List<Edit.Expect> expects) {
-        if (!actsOnlyOnExpected) {
-            return;
-        }
-        Set<List<Object>> expected = expects.stream()
-                .map(expect -> List.<Object>of(expect.table().name(), expect.key()))
-                .collect(Collectors.toSet());
-        for (Draft draft : drafts.all()) {
-            if (draft.isActedOn && !draft.isNamed && draft.base != null) {
-                Table table = draft.rel.table;
-                List<Value> key = draft.base.at(draft.rel.key);
-                Editor.require(
-                        expected.contains(List.of(table.name(), key)),
-                        Expectations.STALE,
-                        () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
-            }
-        }
+    /** Whether a later edit of the transaction may have corrected or withdrawn an id that the row was given. */
+    boolean mayBeRebound(Draft draft) {
+        return draft.lastEdit < lastRebinding;
     }
 
     List<Draft> drafts() {
@@ -106,7 +118,10 @@ public final class EditRunner {
     }
 
     /** After the last edit. A typed reference is spelled as its parent is. */
-    void finish() {
+    void finish(List<Edit.Expect> expects) {
+        if (actsOnlyOnExpected) {
+            drafts.requireExpected(expects);
+        }
         restrictions.forEach(Runnable::run);
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
@@ -182,13 +197,7 @@ public final class EditRunner {
     /** It also corrects an own row that is held. */
     private void upsert(Rel rel, Map<Integer, Value> cells) {
         List<Value> key = pick(widen(rel, cells), rel.key);
-        if (find(rel, key) == null
-                && shown.row(rel, key) == null
-                && all.row(rel, key) instanceof Image held
-                && held.own() != null) {
-            drafts.open(held).isHeld = true;
-        }
-        if (find(rel, key) instanceof Draft draft) {
+        if (findEvenIfHeld(rel, key) instanceof Draft draft) {
             permission.toUpdate(rel, draft.values, draft.values, cells.keySet());
             Image unhidden = all.row(rel, key);
             cells.forEach((column, value) ->
@@ -196,7 +205,7 @@ public final class EditRunner {
             draft.isNamed = true;
             update(
                     draft,
-                    Maps.filterEntries(cells, cell -> !isRepeated(draft, unhidden, cell.getKey(), cell.getValue())));
+                    Maps.filterEntries(cells, cell -> !draft.isRepeated(unhidden, cell.getKey(), cell.getValue())));
         } else {
             insert(rel, cells);
         }
@@ -206,9 +215,10 @@ public final class EditRunner {
         Value[] values = widen(rel, cells);
         permission.toInsert(rel, values, cells.keySet());
         requireFree(rel, values, null);
-        pinChildren(rel, values);
+        drafts.pinChildren(rel, values);
         Draft draft = drafts.add(rel, values);
         draft.isNamed = true;
+        draft.lastEdit = edits;
         cells.keySet().forEach(draft.typed::set);
         for (Reference reference : constraints.of(rel).parents()) {
             Editor.require(
@@ -258,22 +268,9 @@ public final class EditRunner {
         permission.toUpdate(draft.rel, draft.values, values, cells.keySet());
         requireFree(draft.rel, values, draft);
         if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
-            pinChildren(draft.rel, values);
+            drafts.pinChildren(draft.rel, values);
         }
         change(draft, values);
-    }
-
-    /** Before a second row gets these UNIQUE values, the children of the first are told whose they are. */
-    private void pinChildren(Rel rel, Value[] values) {
-        for (Reference reference : constraints.of(rel).children()) {
-            Value[] wanted = reference.parent().id() == key(rel).id()
-                    ? null
-                    : reference.parent().of(values);
-            for (Draft parent : drafts.find(reference.parent(), wanted)) {
-                drafts.find(reference.child(), wanted)
-                        .forEach(child -> child.parents.putIfAbsent(reference.declared(), parent));
-            }
-        }
     }
 
     /** Gives a row these values, or with null deletes it, and acts on its children. */
@@ -284,6 +281,7 @@ public final class EditRunner {
         }
         parent.isDeleted = values == null;
         parent.deletedAfter = drafts.size();
+        parent.lastEdit = edits;
         drafts.set(parent, values == null ? old : values);
         for (Reference reference : constraints.of(parent.rel).children()) {
             for (Draft child : drafts.find(
@@ -347,15 +345,5 @@ public final class EditRunner {
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
             }
         }
-    }
-
-    /** An upsert names all cells of its row. One that repeats an entered value, with no other waiting behind a hold, is no news. */
-    private static boolean isRepeated(Draft draft, @Nullable Image unhidden, int column, Value value) {
-        return draft.base != null
-                && (draft.seen != null || draft.base.own() != null)
-                && unhidden != null
-                && draft.values[column].equals(value)
-                && unhidden.values()[column].equals(value)
-                && (value instanceof Value.Null || draft.base.winner(column).kind() == Cell.Kind.ENTERED);
     }
 }

@@ -2,8 +2,10 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.Visibility;
@@ -34,8 +36,12 @@ public final class Editor implements VisibleRows {
         public final transient Outcome.Refused outcome;
 
         Refusal(String code, String message) {
-            super(message, null, false, false);
-            outcome = new Outcome.Refused(code, message);
+            this(new Outcome.Refused(code, message));
+        }
+
+        private Refusal(Outcome.Refused outcome) {
+            super(outcome.message(), null, false, false);
+            this.outcome = outcome;
         }
     }
 
@@ -78,6 +84,26 @@ public final class Editor implements VisibleRows {
         return (table, key) -> rights.of(table).masked(get(table, key));
     }
 
+    /** Before the first edit. It names all the expects whose rows have been deleted, whether or not others have their keys now. */
+    public void recognise(List<Edit> edits) {
+        List<Integer> gone = new ArrayList<>(0);
+        for (int place = 0; place < edits.size(); place++) {
+            if (edits.get(place) instanceof Edit.Expect expect
+                    && expect.recognisedBy() instanceof Map<Integer, Value> seen
+                    && !(sheet.recall(expect) instanceof Image row
+                            && new Recognition(rows, visibility.tables()).isSame(row, seen))) {
+                gone.add(place);
+            }
+        }
+        if (!gone.isEmpty()) {
+            Edit.Expect first = (Edit.Expect) edits.get(gone.getFirst());
+            throw new Refusal(new Outcome.Refused(
+                    Outcome.Refused.ROWS_GONE,
+                    first.table().describe(first.table().key(), first.key()) + " has been deleted since it was read",
+                    gone));
+        }
+    }
+
     /** Before the first edit. */
     public void noteSeen(List<Edit.Expect> expects) {
         expects.stream().filter(Edit.Expect::orMerge).forEach(sheet::noteSeen);
@@ -105,8 +131,7 @@ public final class Editor implements VisibleRows {
             checkOfUndo = permission.toApply(changes, plan, rows);
             return changes;
         }
-        sheet.requireExpected(expects);
-        sheet.finish();
+        sheet.finish(expects);
         events = new OwnEvents(plan, rows, visibility, constraints, permission, stamp);
         events.log(sheet.drafts());
         return events.changes();
@@ -163,7 +188,8 @@ public final class Editor implements VisibleRows {
         }
         Image named = shown.row(draft.rel, draft.key());
         // Its key can have a parent's id, which the transaction may have taken away.
-        boolean mayHaveMoved = !draft.isFilled && !draft.typed.isEmpty() && draft.rel.naming() == null;
+        boolean mayHaveMoved =
+                sheet.mayBeRebound(draft) && !draft.isFilled && !draft.typed.isEmpty() && draft.rel.naming() == null;
         Image row = named == null && mayHaveMoved ? shown.row(draft.rel, spelled) : named;
         return row != null && draft.typed.stream().allMatch(column -> mayShow(draft, column, row.values()[column]));
     }
@@ -175,7 +201,10 @@ public final class Editor implements VisibleRows {
         return shown.equals(typed)
                 || draft.outdated(column) != null
                 || typed instanceof Value.Placeholder
-                || (!isReplaced && (!typed.isReal() || draft.rel.mayBeUnknown[column] || plan.hasLocalMappings));
+                || (!isReplaced
+                        && (!typed.isReal()
+                                || (draft.rel.mayBeUnknown[column] && sheet.mayBeRebound(draft))
+                                || draft.rel.isWrittenHere));
     }
 
     private static Outcome.Refused wouldNotShow(Rel rel, List<Value> key) {

@@ -22,7 +22,6 @@ import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -75,13 +74,13 @@ final class OwnEvents {
         if (draft.isDeleted && draft.rel.naming() == null) {
             met.forEach(row -> delete(draft, row));
         } else if (!met.isEmpty() || draft.isParting()) {
-            draft.typed.or(draft.repeated);
+            draft.typeRepeatedValues();
         }
         if (draft.base != null && (draft.isDeleted || draft.isMoved())) {
             delete(draft, draft.base);
         }
         if (!draft.isDeleted) {
-            requireValues(draft);
+            draft.requireValues();
             fill(draft);
             if (draft.base == null || draft.isMoved()) {
                 insert(
@@ -99,16 +98,6 @@ final class OwnEvents {
         }
     }
 
-    private static void requireValues(Draft draft) {
-        for (int c = 0; c < draft.rel.width; c++) {
-            Table.Column column = draft.rel.table.columns().get(c);
-            Editor.require(
-                    !column.notNull() || !(draft.values[c] instanceof Value.Null),
-                    "not_null",
-                    () -> draft.rel.table.title() + "." + column.name() + " must not be NULL");
-        }
-    }
-
     /** An edited row is no longer bound by a key. So the value that a key had shown its placeholder to be is filled in as well. */
     private void fill(Draft draft) {
         for (int c : draft.rel.key) {
@@ -121,9 +110,12 @@ final class OwnEvents {
                 Value seen = draft.base != null && Unknown.SHARED.is(draft.base.values()[c])
                         ? draft.base.values()[c]
                         : spelled;
+                // An id that a database has only drawn says nothing of who is meant. Like a neighbour's, it yields to a
+                // row with the same name.
+                boolean isDrawn = draft.isRecognised && draft.base != null && !draft.base.values()[c].isReal();
                 Cell fill = cell(
                         draft.values[c],
-                        Cell.Verb.CORRECTION,
+                        isDrawn ? Cell.Verb.INSERT : Cell.Verb.CORRECTION,
                         stamp,
                         plan.bindings.place(Binding.OFFER),
                         saw(shown.binding.offers(spelled)));
@@ -158,21 +150,34 @@ final class OwnEvents {
             }
         }
         for (Image.Piece part : own != null ? List.of(own) : base.parts()) {
-            if (part.life().isLive()) {
-                add(
-                        draft.rel,
-                        part.key(),
-                        State.EDIT,
-                        new Claim(
-                                birthOf(draft.rel, part),
-                                null,
-                                List.of(),
-                                part.life().since(),
-                                0,
-                                0,
-                                Tau.NONE,
-                                cells));
-            }
+            edit(draft.rel, part, cells);
+        }
+        if (own != null && draft.isRecognised && draft.isParting()) {
+            correctOtherNames(draft, base, met);
+        }
+    }
+
+    /** The rows that others have entered under the old name get the new one too, and so all stay one row. */
+    private void correctOtherNames(Draft draft, Image base, List<Image> met) {
+        Cell[] names = new Cell[draft.rel.width];
+        draft.typed.stream()
+                .filter(draft.rel::isName)
+                .forEach(c -> names[c] = cell(
+                        draft.spelled[c],
+                        Cell.Verb.CORRECTION,
+                        stamp,
+                        draft.rel.place(c),
+                        sawInUpdate(draft, base, met, c)));
+        base.parts().stream().filter(part -> !part.equals(base.own())).forEach(part -> edit(draft.rel, part, names));
+    }
+
+    private void edit(Rel rel, Image.Piece part, Cell[] cells) {
+        if (part.life().isLive()) {
+            add(
+                    rel,
+                    part.key(),
+                    State.EDIT,
+                    new Claim(birthOf(rel, part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells));
         }
     }
 
@@ -262,7 +267,8 @@ final class OwnEvents {
             return null;
         }
         Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
-        return cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
+        return cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()))
+                .takenAlong();
     }
 
     /** A NULL that was typed before the move goes on hiding what it hid. */
@@ -275,11 +281,12 @@ final class OwnEvents {
                     .orElse(null);
             if (!draft.typed.get(c) && old != null && base.winner(c).kind() == Cell.Kind.NULL) {
                 cleared[c] = cell(
-                        Value.NULL,
-                        Cell.Verb.UPDATE,
-                        old.age(),
-                        draft.rel.place(c),
-                        Tau.max(old.saw(), saw(base.cells().get(c))));
+                                Value.NULL,
+                                Cell.Verb.UPDATE,
+                                old.age(),
+                                draft.rel.place(c),
+                                Tau.max(old.saw(), saw(base.cells().get(c))))
+                        .takenAlong();
             }
         }
         if (Arrays.stream(cleared).anyMatch(Objects::nonNull)) {

@@ -3,7 +3,7 @@ package org.crosswalk.core.engine;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
@@ -48,7 +48,9 @@ final class Attempt {
 
     /** Returns null if it is to be committed. */
     Outcome.@Nullable Refused run(
-            Submission submission, IdMaker ids, Function<PendingWrite, Outcome.@Nullable Refused> constraints) {
+            Submission submission,
+            IdMaker ids,
+            BiFunction<PendingWrite, Boolean, Outcome.@Nullable Refused> constraints) {
         VisibleRows seen =
                 Intake.rightsIn(submission.edits()) instanceof Rights rights ? editor.limitTo(rights) : editor;
         Intake intake = Intake.of(submission.id(), submission.edits(), seen, seen, ids, replay.rows.batch);
@@ -57,6 +59,7 @@ final class Attempt {
         }
         List<Change> changes;
         try {
+            editor.recognise(submission.edits());
             editor.noteSeen(accepted.expects());
             accepted.forEachChange(editor, editor::run);
             changes = editor.changes(stamp, accepted.expects());
@@ -71,7 +74,9 @@ final class Attempt {
         hasApplied = true;
         result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));
         Outcome.Refused refusal = editor.checkThatAllShows();
-        refusal = refusal != null ? refusal : constraints.apply(arrival.main());
+        refusal = refusal != null
+                ? refusal
+                : constraints.apply(arrival.main(), accepted.terms().orHold());
         return refusal != null ? refusal : editor.checkWhatReadersSee();
     }
 

@@ -29,8 +29,9 @@ record Cause(@Nullable Debt debt, int flags, Tau wave) {
         return (flags & Message.CREDIT) != 0;
     }
 
+    /** Such a message only keeps its wave open, also if that is a repair. */
     Cause onCredit() {
-        return new Cause(debt, flags | Message.CREDIT, wave);
+        return new Cause(debt, (flags & ~Message.REPAIR) | Message.CREDIT, wave);
     }
 
     Cause paced() {

@@ -80,6 +80,9 @@ final class Commits {
     Outcome publish(Attempt.Result done, Firing firing, Consumer<PendingWrite> show) {
         Tau stamp = done.stamp();
         core.gate.file(done.arrival(), false);
+        if (done.request().terms().more() instanceof Boolean more) {
+            core.delivery.outboxes.notePart(stamp, more);
+        }
         show.accept(done.arrival().main());
         log(stamp, done.changes(), done.request().memo(), done.request().signature());
         core.jobs.fireOwn(firing, stamp, done.changes().size());
@@ -97,6 +100,15 @@ final class Commits {
         core.holds.show(List.of(arrival.main()));
         log(stamp, changes, memo, Signatures.at(stamp.clock(), core.batch));
         core.jobs.fire(firing, core.delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
+    }
+
+    /** An entry without changes, whose last part is a page of kept history. */
+    void logHistory(Tau stamp, byte[] page) {
+        Encoder entry = new Encoder().tau(core.meta.lastLogged).number(0);
+        core.delivery
+                .deposits
+                .log()
+                .append(stamp, Signatures.appendNone(entry).bytes(page).toBytes());
     }
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) {

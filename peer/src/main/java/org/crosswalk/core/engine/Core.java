@@ -52,6 +52,7 @@ final class Core {
     final Holds holds;
     final Delivery delivery;
     final LimitedLaptops laptops;
+    final KeptHistory history;
     final Gate gate;
     final Budget budget;
     final Jobs jobs;
@@ -85,6 +86,8 @@ final class Core {
         holds = new Holds(plan, meta, rows, visibility, steps, limits);
         delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), inbound);
         replay.screen = laptops = new LimitedLaptops(plan, rows, delivery);
+        history = new KeptHistory(this);
+        holds.observeBy(history.losses);
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
         budget = new Budget(replay);
         jobs = new Jobs(this);
@@ -99,7 +102,7 @@ final class Core {
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this, identity);
         uptake.prepare();
-        holds.load();
+        holds.load(uptake::keepHistory);
         uptake.finish();
         steps.takeFresh();
         save();

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
@@ -53,8 +54,22 @@ final class Inbound implements Delivery.Taker {
 
     /** Keeps the steps of large waves up with what has come of them. Returns whether one is still behind. */
     boolean prepareSteps() {
+        grown.stream().map(Tau::origin).distinct().forEach(this::prepareParts);
         grown.removeIf(wave -> !core.holds.prepare(wave, core.gate.writesOf(wave)));
         return !grown.isEmpty();
+    }
+
+    /** More than an origin's window waits for a seal only if it is to show as one, and so that is prepared as one too. */
+    private void prepareParts(int origin) {
+        List<Tau> parts = core.gate.overdueOf(origin);
+        List<PendingWrite> writes = parts.size() < 2
+                ? List.of()
+                : parts.stream()
+                        .flatMap(part -> core.gate.writesOf(part).stream())
+                        .toList();
+        if (writes.stream().mapToLong(PendingWrite::weight).sum() >= core.limits.rowsOfLargeStep()) {
+            var _ = core.holds.prepare(parts.getFirst(), writes);
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.crosswalk.core.engine;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.crosswalk.core.delivery.Horizon;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Outboxes;
-import org.crosswalk.core.recovery.Differences;
+import org.crosswalk.core.recovery.EarlierLivesDiff;
 import org.crosswalk.core.replay.Bounds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
@@ -77,10 +78,10 @@ final class Jobs {
         }
     }
 
-    /** As {@link #fire}, for a transaction whose client waits. The first slice of a sheet is left to the next turn. */
+    /** As {@link #fire}, for a transaction whose client waits. The first slice of a sheet is left to the next turn, and no later commit passes it. */
     void fireOwn(Firing firing, Tau stamp, int changes) {
         Debt root = outboxes.newRoot(stamp);
-        if (changes < CHANGES_TO_ANSWER_FIRST || firing.isDone() || core.recovery.isSilent()) {
+        if ((changes < CHANGES_TO_ANSWER_FIRST && answered.isEmpty()) || firing.isDone() || core.recovery.isSilent()) {
             fire(firing, root, 0, stamp, changes);
             return;
         }
@@ -137,6 +138,9 @@ final class Jobs {
 
     /** Gives the jobs that are due a slice in turn, until they have taken the steps of a turn. Returns whether any was. */
     boolean work() {
+        if (jobs.isEmpty()) {
+            return false;
+        }
         boolean hasWorked = !answered.isEmpty();
         answered.forEach(this::giveSlice);
         answered.clear();
@@ -218,7 +222,7 @@ final class Jobs {
 
     private boolean sweepSome(Sweep sweep, Cause cause) {
         Link link = sweep.link();
-        Differences differences = core.recovery.differences();
+        EarlierLivesDiff differences = core.recovery.differences();
         boolean isNeeded = link.isClosed || differences.hasLeftovers(link.peer);
         List<Change> all = isNeeded ? sweep.next(core.replay, stepsOfASlice()) : List.of();
         List<Change> changes = link.isClosed ? all : differences.ofLeftovers(link.peer, all);
@@ -237,7 +241,11 @@ final class Jobs {
     }
 
     private Slice runSlice(Firing firing, Cause cause, int steps) {
-        Slice slice = firing.run(steps, bounds(firing, cause));
+        Slice slice = firing.run(
+                steps,
+                bounds(firing, cause),
+                unfinishedBefore(Tau.NEVER, cause),
+                unfinishedBefore(cause.wave(), cause));
         slice.beyondHorizon().forEach((tau, rest) -> awaitHorizon(tau, rest, cause.paced()));
         if (firing.followsLull() || slice.afterLull() != null) {
             awaitLull(slice, cause, core.delivery.nowMs() + lulls.lullMs(cause.wave(), firing.followsLull()));
@@ -249,55 +257,74 @@ final class Jobs {
         return slice;
     }
 
+    /** The work of earlier transactions that only lacks time. What waits for a horizon or a lull must not be done sooner. */
+    private List<Firing> unfinishedBefore(Tau wave, Cause cause) {
+        return byWave.isEmpty() || cause.isRepair() || cause.isPaced()
+                ? List.of()
+                : byWave.values().stream()
+                        .filter(job -> job.cause.wave().isBefore(wave)
+                                && !job.cause.wave().isEdition()
+                                && !job.cause.isRepair()
+                                && !job.cause.isPaced()
+                                && !job.firing.followsLull())
+                        .map(job -> job.firing)
+                        .toList();
+    }
+
     /** One message for each peer: a retraction that travels apart from its replacement chases it round cycles. */
     private void send(Slice slice, Cause cause) {
         slice.changes().forEach((peer, changes) -> {
             Link link = core.delivery.link(peer);
-            leaveToTheirJobs(link, cause, changes);
-            send(link, cause, slice.rests(peer), changes);
-            keepRewrites(link, slice, cause.flags(), cause.wave(), changes);
+            keepRewrites(link, slice, cause, sendByWave(link, cause, slice.rests(peer), changes));
         });
         slice.spared().forEach((peer, changes) -> {
             // The resend will have them, but their wave must count as stuck until the neighbour has passed them on.
             Link link = core.delivery.link(peer);
-            leaveToTheirJobs(link, cause.onCredit(), changes);
-            send(link, cause.onCredit(), Set.of(), changes);
-            keepRewrites(link, slice, cause.flags(), cause.wave(), changes);
+            keepRewrites(link, slice, cause, sendByWave(link, cause.onCredit(), Set.of(), changes));
         });
     }
 
     private void send(Link link, Cause cause, Set<Tau> rests, List<Change> said) {
         List<Change> changes = core.recovery.lackedBy(link, said);
-        if (!changes.isEmpty() && !(cause.isOnCredit() && cause.isRepair())) {
+        if (!changes.isEmpty()) {
             Set<Tau> needs = cause.isRepair() ? core.recovery.needsOfRepair(link, cause.wave(), changes) : rests;
             outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), needs, changes);
             core.claimsSent += changes.size();
+            pacing.noteSent(cause, changes.size());
         }
     }
 
-    private boolean isLeftToJob(Change change, Cause cause) {
-        return change.tau.isBefore(cause.wave()) && byWave.containsKey(change.tau.txn());
-    }
-
-    /** A speaker that an unfinished job has yet to come to does that job's work too. That is sent as part of the job's wave. */
-    private void leaveToTheirJobs(Link link, Cause cause, List<Change> changes) {
+    /**
+     * A speaker that an unfinished job has yet to come to does that job's work too, be its transaction the earlier or the later one. That is
+     * sent as part of the job's wave, which would otherwise be sealed without it. Returns what is left for the cause's own wave.
+     */
+    private List<Change> sendByWave(Link link, Cause cause, Set<Tau> rests, List<Change> changes) {
         if (byWave.isEmpty()) {
-            return;
+            send(link, cause, rests, changes);
+            return changes;
         }
-        Map<Tau, List<Change>> theirs = changes.stream()
-                .filter(change -> isLeftToJob(change, cause))
-                .collect(Collectors.groupingBy(change -> change.tau.txn(), TreeMap::new, Collectors.toList()));
-        changes.removeIf(change -> isLeftToJob(change, cause));
-        theirs.forEach((wave, some) -> {
-            Cause other = byWave.get(wave).getFirst().cause.unpaced();
-            other = cause.isPaced() ? other.paced() : other;
-            send(link, cause.isOnCredit() ? other.onCredit() : other, Set.of(), some);
+        Map<Tau, List<Change>> ofWaves = changes.stream()
+                .collect(Collectors.groupingBy(
+                        change -> byWave.containsKey(change.tau.txn()) ? change.tau.txn() : cause.wave(),
+                        TreeMap::new,
+                        Collectors.toList()));
+        ofWaves.forEach((wave, some) -> {
+            if (wave.equals(cause.wave())) {
+                send(link, cause, rests, some);
+            } else {
+                Cause other = byWave.get(wave).getFirst().cause.unpaced();
+                other = cause.isPaced() ? other.paced() : other;
+                send(link, cause.isOnCredit() ? other.onCredit() : other, Sets.filter(rests, wave::isAfter), some);
+            }
         });
+        return ofWaves.getOrDefault(cause.wave(), List.of());
     }
 
-    private void keepRewrites(Link link, Slice slice, int flags, Tau wave, List<Change> changes) {
+    private void keepRewrites(Link link, Slice slice, Cause cause, List<Change> changes) {
+        Set<Tau> rests =
+                cause.isRepair() ? core.recovery.needsOfRepair(link, cause.wave(), List.of()) : slice.rests(link.peer);
         core.delivery.rewrites.keepAmong(
-                link, core.replay::nextSerial, new Message(flags, wave, Tau.NONE, slice.rests(link.peer), changes));
+                link, core.replay::nextSerial, new Message(cause.flags(), cause.wave(), Tau.NONE, rests, changes));
     }
 
     private Cause pace(Cause cause) {

@@ -68,7 +68,7 @@ public final class PeerEngine implements Engine {
     private final Submissions submissions;
     private final Deque<Runnable> inputs = new ArrayDeque<>();
     private final Map<String, Long> connections = new TreeMap<>();
-    private final Precedence precedence = new Precedence();
+    private final ClientsFirst precedence = new ClientsFirst();
     private Core core;
     private boolean needsLife;
     private boolean isOffline;
@@ -113,6 +113,11 @@ public final class PeerEngine implements Engine {
         }
         needsLife = startsOver;
         core = new Core(plan, identity, store, limits, nonces.nextLong(), legacy);
+    }
+
+    @Override
+    public void knowOf(Network later) {
+        plan.knowOf(later);
     }
 
     @Override
@@ -211,6 +216,7 @@ public final class PeerEngine implements Engine {
         }
         isBusy |= core.holds.tryMore();
         isBusy |= core.steps.sweep();
+        hasWorked |= core.history.logSome();
 
         if (core.jobs.isEmpty()) {
             core.isFollowingEdition = false;
@@ -224,7 +230,7 @@ public final class PeerEngine implements Engine {
         List<Step> steps = core.steps.takeFresh();
         isBusy |= hasWorked || submissions.isDue(core) || core.jobs.isDue();
         return new Ready(
-                mustSync || hasWorked || !answers.isEmpty() || !steps.isEmpty(),
+                mustSync || (hasWorked && !core.meta.isRecovering) || !answers.isEmpty() || !steps.isEmpty(),
                 steps,
                 answers,
                 frames,
@@ -265,6 +271,7 @@ public final class PeerEngine implements Engine {
 
     private boolean begin(long timeMs, long wallMs) {
         core.clock.beginTurn(timeMs, wallMs);
+        core.idBlocks.noteTime(wallMs);
         core.delivery.begin(timeMs, wallMs);
         core.gate.beginTurn(timeMs, core.meta.isRecovering);
         if (!needsLife) {
@@ -399,7 +406,7 @@ public final class PeerEngine implements Engine {
 
     @Override
     public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
-        return Optional.of(Chronicle.of(core.traced(), question));
+        return Optional.of(Chronicle.of(core.history.sources, question));
     }
 
     @Override

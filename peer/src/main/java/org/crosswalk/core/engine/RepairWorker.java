@@ -32,6 +32,11 @@ record RepairWorker(Core core) implements Recovery.Worker {
     }
 
     @Override
+    public void restoreHistory(byte[] page) {
+        core.history.sources.kept().restore(page);
+    }
+
+    @Override
     public boolean hasJobs() {
         return !core.jobs.isEmpty();
     }

@@ -79,6 +79,12 @@ final class Uptake {
         archived.forEach(id -> core.rows.review(core.rows.get(id)));
     }
 
+    void keepHistory() {
+        if (concern.rereads()) {
+            core.history.reread(before);
+        }
+    }
+
     void finish() {
         if (!latest.equals(taken)) {
             latest.write(core.batch);

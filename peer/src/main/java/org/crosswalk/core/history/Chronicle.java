@@ -1,7 +1,6 @@
 package org.crosswalk.core.history;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.time.Instant;
 import java.util.Iterator;
@@ -13,39 +12,39 @@ import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
-import org.crosswalk.core.tracing.Traced;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Signature;
 import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one question. Each element takes about one row's work, and may have no entry. The engine may take turns in between. */
 public final class Chronicle {
-    private final Traced traced;
+    private final HistorySources sources;
     private final HistoryQuery question;
 
     /** The transaction of the client's cursor. */
     private final Tau first;
 
-    private Chronicle(Traced traced, HistoryQuery question) {
-        this.traced = traced;
+    private Chronicle(HistorySources sources, HistoryQuery question) {
+        this.sources = sources;
         this.question = question;
         first = question.after() == null ? Tau.NONE : Tau.parse(question.after().split("\\.", 2)[0]);
     }
 
     /** Oldest first. Throws {@link IllegalArgumentException} for a cursor that no entry can have had. */
-    public static Iterator<List<HistoryQuery.Entry>> of(Traced traced, HistoryQuery question) {
-        Chronicle chronicle = new Chronicle(traced, question);
+    public static Iterator<List<HistoryQuery.Entry>> of(HistorySources sources, HistoryQuery question) {
+        Chronicle chronicle = new Chronicle(sources, question);
         Rel rel = question.table() == null
                 ? null
-                : traced.plan().rel(question.table().name());
+                : sources.plan().rel(question.table().name());
         Iterator<List<HistoryQuery.Entry>> found =
                 rel != null && question.key() != null ? chronicle.ofRow(rel, question.key()) : chronicle.byTime(rel);
         String after = Strings.nullToEmpty(question.after());
         return Iterators.transform(found, entries -> {
-            traced.rows().trim();
+            sources.rows().trim();
             return entries.stream()
                     .filter(entry -> entry.isChange() && entry.cursor().compareTo(after) > 0)
                     .toList();
@@ -53,23 +52,10 @@ public final class Chronicle {
     }
 
     private Iterator<List<HistoryQuery.Entry>> ofRow(Rel rel, List<Value> key) {
-        Past past = new Past(traced, first);
-        return new AbstractIterator<>() {
-            private Past.Moment moment = past.before(first);
-            private Step.Change row = moment.row(rel, key);
-
-            @Override
-            protected @Nullable List<HistoryQuery.Entry> computeNext() {
-                Tau txn = moment.nextChange();
-                if (txn.equals(Tau.NEVER)) {
-                    return endOfData();
-                }
-                Step.Change before = row;
-                moment = past.after(txn);
-                row = moment.row(rel, key);
-                return isAskedFor(txn) ? List.of(entry(txn, new Difference("", before, row))) : List.of();
-            }
-        };
+        RowName row = new RowName(rel.index, key);
+        return Iterators.transform(
+                new ListedChanges(sources, row, first),
+                change -> isAskedFor(change.at()) ? List.of(entry(new Difference("", row, change))) : List.of());
     }
 
     private Iterator<List<HistoryQuery.Entry>> byTime(@Nullable Rel only) {
@@ -82,9 +68,9 @@ public final class Chronicle {
                     : "";
             return Iterators.transform(
                     isAskedFor(txn)
-                            ? new Effects(traced, txn, only).from(place)
+                            ? new Effects(sources, txn, only).from(place)
                             : Iterators.singletonIterator(List.<Difference>of()),
-                    some -> some.stream().map(one -> entry(txn, one)).toList());
+                    some -> some.stream().map(this::entry).toList());
         }));
     }
 
@@ -105,11 +91,13 @@ public final class Chronicle {
     }
 
     private Tau firstStored(Tau from) {
-        Batch batch = traced.rows().batch;
+        Batch batch = sources.rows().batch;
         if (question.user() == null) {
-            return Tau.min(firstIn(Space.PART, from), firstIn(Space.EDITION_ROW, from));
+            return Tau.min(
+                    Tau.min(firstIn(Space.PART, from), firstIn(Space.EDITION_ROW, from)),
+                    sources.kept().firstFrom(from));
         }
-        int self = traced.plan().self;
+        int self = sources.plan().self;
         long clock = from.clock() + (Tau.stamp(from.clock(), self).isBefore(from) ? 1 : 0);
         OptionalLong signed = Signatures.firstFrom(clock, batch);
         return signed.isPresent() ? Tau.stamp(signed.getAsLong(), self) : Tau.NEVER;
@@ -117,7 +105,7 @@ public final class Chronicle {
 
     private Tau firstIn(Space space, Tau from) {
         Tau[] found = {Tau.NEVER};
-        traced.rows().batch.scan(space.key(), space.key().tau(from), (key, _) -> {
+        sources.rows().batch.scan(space.key(), space.key().tau(from), (key, _) -> {
             found[0] = Decoder.ofKey(key).tau();
             return false;
         });
@@ -133,16 +121,18 @@ public final class Chronicle {
     }
 
     private Signature signature(Tau txn) {
-        return txn.origin() == traced.plan().self ? Signatures.at(txn.clock(), traced.rows().batch) : Signature.NONE;
+        return txn.origin() == sources.plan().self ? Signatures.at(txn.clock(), sources.rows().batch) : Signature.NONE;
     }
 
-    private HistoryQuery.Entry entry(Tau txn, Difference difference) {
+    private HistoryQuery.Entry entry(Difference difference) {
+        ListedChange change = difference.change();
+        Table table = sources.plan().rels.get(difference.row().table()).table;
         return new HistoryQuery.Entry(
-                traced.plan().name(txn),
-                Instant.ofEpochMilli(txn.wallMs()),
-                signature(txn),
-                difference.before(),
-                difference.after(),
-                txn.sortable() + "." + difference.place());
+                sources.plan().name(change.transaction()),
+                Instant.ofEpochMilli(change.at().wallMs()),
+                signature(change.at()),
+                new Step.Change(table, difference.row().key(), change.before()),
+                new Step.Change(table, difference.row().key(), change.after()),
+                change.at().sortable() + "." + difference.place());
     }
 }

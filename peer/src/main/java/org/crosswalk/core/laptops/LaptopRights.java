@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,17 +50,20 @@ public final class LaptopRights {
      */
     private record Limit(
             TableRights rights,
+            List<Table.ForeignKey> foreignKeys,
             List<Table.ForeignKey> references,
             List<List<Integer>> uniques,
             SetMultimap<Integer, Value> defaults) {}
 
     private final Plan plan;
     private final int laptop;
+    private final TakenAlong takenAlong;
     private final Map<Rel, Limit> limits = new HashMap<>();
 
     private LaptopRights(Plan plan, int laptop) {
         this.plan = plan;
         this.laptop = laptop;
+        takenAlong = new TakenAlong(plan, plan.peerName(laptop));
     }
 
     /** Null if that peer has no limits, or is retired. */
@@ -88,24 +92,27 @@ public final class LaptopRights {
         return null;
     }
 
-    /** A constraint counts only if the table had it when it came under the rights. A later one must not refuse what was accepted. */
+    /** A constraint counts only if the table had it when it came under the rights. Neither a later one, nor a dropped column, may refuse what was accepted. */
     private Limit limit(Rel rel) {
         return limits.computeIfAbsent(rel, _ -> {
             Table table = rel.table;
+            List<Table.ForeignKey> foreignKeys = new ArrayList<>(table.foreignKeys());
             List<Table.ForeignKey> references = new ArrayList<>(table.foreignKeys());
             List<List<Integer>> uniques = new ArrayList<>(table.uniques());
             SetMultimap<Integer, Value> defaults = HashMultimap.create();
-            List<Right> rights = List.of();
+            Set<Right> rights = new LinkedHashSet<>();
             for (Network edition : plan.network.editions()) {
-                if (may(edition, plan.peerName(laptop)) instanceof Map<String, List<Right>> may
+                if (may(edition, plan.peerName(laptop)) == null) {
+                    rights.clear();
+                } else if (may(edition, plan.peerName(laptop)) instanceof Map<String, List<Right>> may
                         && may.get(table.name()) instanceof List<Right> named
                         && edition.peers().get(plan.peerName(plan.self)) instanceof Peer self
                         && self.tables().get(table.name()) instanceof Table then) {
-                    rights = named;
-                    references.removeIf(key -> !may.containsKey(key.parent())
-                            || then.foreignKeys().stream()
-                                    .noneMatch(old -> old.parent().equals(key.parent())
-                                            && old.columns().equals(key.columns())));
+                    rights.addAll(named);
+                    foreignKeys.removeIf(key -> then.foreignKeys().stream()
+                            .noneMatch(old -> old.parent().equals(key.parent())
+                                    && old.columns().equals(key.columns())));
+                    references.removeIf(key -> !may.containsKey(key.parent()) || !foreignKeys.contains(key));
                     uniques.retainAll(then.uniques());
                     Table ofLaptop = requireNonNull(
                             edition.peer(plan.peerName(laptop)).tables().get(table.name()));
@@ -114,7 +121,7 @@ public final class LaptopRights {
                                     defaults.put(c, ofLaptop.columns().get(c).defaultValue()));
                 }
             }
-            return new Limit(new TableRights(table, rights), references, uniques, defaults);
+            return new Limit(new TableRights(table, List.copyOf(rights)), foreignKeys, references, uniques, defaults);
         });
     }
 
@@ -129,15 +136,19 @@ public final class LaptopRights {
                     .allMatch(value -> allowsFill(key.getFirst(), value, past));
         }
         Map<Integer, Value> cells = rel.hasRows && change.body.isForReaders() ? written(change, key, past) : Map.of();
-        if (cells.isEmpty()
-                || (limit(rel).rights.writesEverywhere(cells.keySet()) && !dependsOnParents(rel, new HashSet<>()))) {
+        if (cells.isEmpty() || (limit(rel).rights.writesEverywhere(cells.keySet()) && isFreeOfOtherRows(rel))) {
             return true;
         }
-        Predicate<Image> isNamed = row -> births(row).contains(change.body.birth());
         boolean isLive = !past.rows(rel, rel.table.key(), key).isEmpty();
-        Iterator<Image> versions = past.versions(rel, rel.table.key(), key)
-                .dropWhile(isNamed.negate())
-                .iterator();
+        Iterator<Image> versions = namedBy(change, past).iterator();
+        if (!versions.hasNext()
+                && change.kind == State.ERASE
+                && change.body.birth().origin() == laptop) {
+            // It deletes a row of its own that has never come in.
+            return true;
+        } else if (!hasGot(rel, rel.table.key(), key, past)) {
+            return false;
+        }
         // An insert becomes one with whatever row has its key.
         if (isLive && (change.body.exists() || !versions.hasNext())) {
             versions = past.versions(rel, rel.table.key(), key).iterator();
@@ -149,6 +160,35 @@ public final class LaptopRights {
         Arrays.setAll(
                 blank, c -> rel.keyPlace[c] < 0 ? rel.table.columns().get(c).defaultValue() : key.get(rel.keyPlace[c]));
         return allowsResult(rel, blank, cells, past);
+    }
+
+    boolean findsItsRow(Change change, Past past) {
+        return namedBy(change, past).findAny().isPresent();
+    }
+
+    /** The rows under its key, from the last that had its birth backwards. */
+    private Stream<Image> namedBy(Change change, Past past) {
+        return past.versions(change.rel, change.rel.table.key(), plan.open(change.row))
+                .dropWhile(row -> !births(row).contains(change.body.birth()));
+    }
+
+    private boolean isFreeOfOtherRows(Rel rel) {
+        return !dependsOnParents(rel, new HashSet<>())
+                && !isOnlyTakenAlong(rel)
+                && limit(rel).foreignKeys.stream().noneMatch(key -> isOnlyTakenAlong(plan.rel(key.parent())));
+    }
+
+    /** Whether its rows come only with their children. Who may add such parents may name any. */
+    private boolean isOnlyTakenAlong(Rel rel) {
+        return takenAlong.concerns(rel.table.name())
+                && !rel.table.key().stream().allMatch(limit(rel).rights::writes);
+    }
+
+    /** False for a parent that is only taken along, and has not come. A placeholder cannot be guessed. */
+    private boolean hasGot(Rel rel, List<Integer> columns, List<Value> values, Past past) {
+        return !isOnlyTakenAlong(rel)
+                || !values.stream().allMatch(Value::isReal)
+                || takenAlong.has(rel, columns, values, past);
     }
 
     /** A laptop may always withdraw what it has said. The end of another's row would end all its copies. */
@@ -213,13 +253,25 @@ public final class LaptopRights {
         cells.forEach((column, value) -> after[column] = value);
         return limit(rel).rights.writes(after, cells.keySet().stream().mapToInt(c -> c))
                 && hasParents(rel, after, true, past, Set.of())
+                && limit(rel).foreignKeys.stream()
+                        .filter(key -> !Collections.disjoint(key.columns(), cells.keySet()))
+                        .allMatch(key ->
+                                hasGot(plan.rel(key.parent()), key.parentColumns(), at(after, key.columns()), past))
                 && limit(rel).uniques.stream()
                         .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
                         .flatMap(unique -> past.rows(rel, unique, at(after, unique)).stream())
-                        .allMatch(rival -> wasEver(
-                                Stream.concat(Stream.of(rival), past.versions(rel, rel.table.key(), rival.at(rel.key)))
-                                        .iterator(),
-                                row -> writes(row, cells, past)));
+                        .allMatch(rival -> mayMeet(rival, at(before, rel.table.key()), cells, past));
+    }
+
+    /** The laptop has not named the rival's key, so a placeholder there does not show that it has got that row. */
+    private boolean mayMeet(Image rival, List<Value> ownKey, Map<Integer, Value> cells, Past past) {
+        Rel rel = rival.rel();
+        List<Value> key = rival.at(rel.key);
+        return (key.equals(ownKey) || !isOnlyTakenAlong(rel) || takenAlong.has(rel, rel.table.key(), key, past))
+                && wasEver(
+                        Stream.concat(Stream.of(rival), past.versions(rel, rel.table.key(), key))
+                                .iterator(),
+                        row -> writes(row, cells, past));
     }
 
     /** A row that the laptop has entered may lack a parent, which then comes with it, or for which it is held. */

@@ -211,20 +211,26 @@ public final class LimitedLaptops implements Replay.Screen {
             }
         }
         Past past = new Past(plan, rows, place.at());
+        LaptopRights rights = requireNonNull(byPeer.get(place.laptop())).rights;
         Set<Tau> needed = now.stream()
-                .flatMap(LimitedLaptops::madeFrom)
+                .flatMap(change ->
+                        madeFrom(change, refused.contains(change.body.root()) && rights.findsItsRow(change, past)))
                 .filter(txn -> txn.origin() == place.laptop() && txn.isBefore(place.at()))
                 .collect(Collectors.toSet());
         needed.forEach(txn -> past.topics.add(txn.hash()));
-        LaptopRights rights = requireNonNull(byPeer.get(place.laptop())).rights;
         boolean isAllowed =
                 Collections.disjoint(refused, needed) && now.stream().allMatch(change -> rights.allows(change, past));
         sent.noteVerdict(place, !isAllowed, past.topics);
         return before;
     }
 
-    /** The transactions whose values a change carries, and the one that has inserted their row. */
-    private static Stream<Tau> madeFrom(Change change) {
+    /** The transactions whose values a change carries, and the one that has inserted their row. One that gives a row another key enters all of it anew. */
+    private static Stream<Tau> madeFrom(Change change, boolean isEnteredAnew) {
+        if (change.kind == State.START
+                && change.body.exists()
+                && change.body.root().isOfSameTxn(change.tau)) {
+            return Stream.of(change.tau.txn()).filter(_ -> change.count > 0);
+        }
         List<Tau> authors = Arrays.stream(change.body.cells())
                 .flatMap(first -> Stream.iterate(first, Objects::nonNull, Cell::next))
                 .filter(cell -> !cell.equals(Cell.GONE))
@@ -232,7 +238,8 @@ public final class LimitedLaptops implements Replay.Screen {
                 .toList();
         return change.count < 0 || change.kind == State.END || (authors.isEmpty() && !change.body.exists())
                 ? Stream.of()
-                : Stream.concat(authors.stream(), Stream.of(change.body.root(), change.tau.txn()));
+                : Stream.concat(
+                        authors.stream(), Stream.of(isEnteredAnew ? Tau.NONE : change.body.root(), change.tau.txn()));
     }
 
     @Override

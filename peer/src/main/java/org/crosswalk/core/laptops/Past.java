@@ -1,5 +1,7 @@
 package org.crosswalk.core.laptops;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Lists;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +57,42 @@ final class Past {
         return find(last(), rel, columns, values);
     }
 
+    /** The same moments, with no topics yet. */
+    Past apart() {
+        return new Past(plan, rows, end);
+    }
+
+    /** The keys of at least the items that have ever had these values. They are read as they are asked for. */
+    Iterable<List<Value>> itemsEverWith(Rel rel, List<Integer> columns, List<Value> values, int pageSize) {
+        Access access = rel.access(columns);
+        List<Value> probe = probe(access, columns, values);
+        List<List<Value>> spellings = values.contains(Value.NULL)
+                ? List.of()
+                : answers(tables -> tables.spellings(rel, access.columns(), probe))
+                        .distinct()
+                        .toList();
+        spellings.forEach(spelling -> topics.add(topic(access, spelling)));
+        return access.isKey()
+                ? spellings
+                : FluentIterable.from(spellings)
+                        .transformAndConcat(spelling -> pages(access, spelling, pageSize))
+                        .transformAndConcat(page -> Lists.transform(page, row -> row.key));
+    }
+
+    private Iterable<List<Row>> pages(Access access, List<Value> values, int size) {
+        return () -> Stream.iterate(
+                        rows.find(access, values, null, size),
+                        page -> !page.isEmpty(),
+                        page -> rows.find(access, values, page.getLast().id, size))
+                .iterator();
+    }
+
+    private static List<Value> probe(Access access, List<Integer> columns, List<Value> values) {
+        return IntStream.of(access.columns())
+                .mapToObj(c -> access.rel().table.columns().get(c).type().fitOrKeep(values.get(columns.indexOf(c))))
+                .toList();
+    }
+
     Tables last() {
         return new Tables(plan, new Moment(end.previous()));
     }
@@ -64,9 +102,7 @@ final class Past {
         if (values.contains(Value.NULL)) {
             return List.of();
         }
-        List<Value> probe = IntStream.of(access.columns())
-                .mapToObj(c -> rel.table.columns().get(c).type().fitOrKeep(values.get(columns.indexOf(c))))
-                .toList();
+        List<Value> probe = probe(access, columns, values);
         // An index also lists a row under the values of earlier rows with its key.
         return tables.find(access, probe).stream()
                 .filter(row -> access.isKey()

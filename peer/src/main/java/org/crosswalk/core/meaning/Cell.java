@@ -74,6 +74,11 @@ public record Cell(
         return verb == Verb.CORRECTION;
     }
 
+    /** Whether both are one edit's value that has come the same way. */
+    public boolean isSameEdit(Cell other) {
+        return value.equals(other.value) && age.equals(other.age) && route.equals(other.route);
+    }
+
     /** It stands in for a value that an insert has left out, and so replaces none. */
     boolean isFiller() {
         return isInsert() && kind.compareTo(Kind.DEFAULT) <= 0;
@@ -95,6 +100,21 @@ public record Cell(
 
     public Cell asUpdate() {
         return new Cell(value, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
+    }
+
+    /** A value that a later transaction only takes along is still its author's edit, and is held with that. */
+    public Cell takenAlong() {
+        Stamps both = causes.with(Stamps.of(author));
+        return new Cell(value, kind, verb, author, age, both, both, taint, route, saw, next);
+    }
+
+    /** Only at the peer where that was done. */
+    boolean isTakenAlong() {
+        return route.size() == 1 && causes.size() > 1;
+    }
+
+    Cell needing(Stamps more) {
+        return new Cell(value, kind, verb, author, age, causes, needs.with(more), taint, route, saw, next);
     }
 
     Cell withValue(Value same) {

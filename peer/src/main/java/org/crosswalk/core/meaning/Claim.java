@@ -94,9 +94,9 @@ public record Claim(
         return (flags & flag) != 0;
     }
 
-    /** The other transactions with which its values are held. */
+    /** The other transactions with which its values are held, and its key if it has had another. */
     public Stamps needs(Tau but) {
-        Stamps needs = Stamps.NONE;
+        Stamps needs = support != null && (is(MOVED) || support.needs().size() > 1) ? support.needs() : Stamps.NONE;
         for (int c = 0; isForReaders() && c < cells.length; c++) {
             for (Cell cell = cells[c]; cell != null; cell = cell.next()) {
                 needs = needs.with(cell.needs());
@@ -136,6 +136,11 @@ public record Claim(
             }
         }
         return parts;
+    }
+
+    /** The transactions after its insert that have given its row this key. */
+    public Stamps movers() {
+        return support != null && is(MOVED) ? support.needs().only(birth::isBefore) : Stamps.NONE;
     }
 
     /** A support's end is to be held with this transaction, if there is one. */
@@ -209,7 +214,7 @@ public record Claim(
         return withCells(left);
     }
 
-    Claim withCells(Cell[] others) {
+    public Claim withCells(Cell[] others) {
         return new Claim(birth, support, homes, latest, depth, flags, member, others);
     }
 

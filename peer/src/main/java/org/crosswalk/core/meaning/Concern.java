@@ -146,7 +146,7 @@ public final class Concern {
                 rule.driver,
                 Arrays.stream(rule.tables).mapToObj(atlas::isKeyDropped).toList(),
                 atlas.isCyclic(rule),
-                atlas.recursion.inventions.mayNotEnd(rule)));
+                atlas.recursion.inventions().mayNotEnd(rule)));
         rule.targets.forEach(target -> facts.add(facts(target, atlas)));
         return facts;
     }

@@ -19,7 +19,7 @@ record Doubt(int seen, int until) {
     private static final int ROUND_BITS = 11;
     private static final int SEEN_MASK = (1 << 14) - 1;
 
-    /** The strength of a reason, as a binding's cell keeps it: how many supports give the value, and the depth of the shallowest. */
+    /** The strength of a reason, as a binding's cell keeps it: how many supports give the value, and how deep it is. */
     static Tau strength(int supports, int depth) {
         return Tau.stamp(supports, depth);
     }
@@ -56,9 +56,8 @@ record Doubt(int seen, int until) {
         return before.claim().cell(Binding.FOUND) instanceof Cell was
                 && !(now != null
                         && now.claim().cell(Binding.FOUND) instanceof Cell is
-                        && (is.saw().clock() > was.saw().clock()
-                                || (is.saw().clock() == was.saw().clock()
-                                        && is.saw().origin() <= was.saw().origin())));
+                        && is.saw().clock() >= was.saw().clock()
+                        && is.saw().origin() <= was.saw().origin());
     }
 
     /** As {@link Said#lag} keeps it. A binding gives no deductions, and has no other use for that. */

@@ -2,7 +2,9 @@ package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,14 @@ final class Equalities {
     /** The nameless placeholders of a cell are one, and stand for the value that beats them. An update moves its row away from an id. */
     private void unifyValues(Image row, int column) {
         Cell winner = row.winner(column);
-        boolean isStated = winner.isInsert() && winner.kind() != Cell.Kind.DEFAULT;
+        List<Image.Witness> stating = row.witnesses().stream()
+                .filter(one -> one.claim().cell(column) instanceof Cell said
+                        && said.value().equals(winner.value()))
+                .toList();
+        // What is deduced by way of a placeholder is as weak as a default, but is none.
+        boolean isStated = winner.isInsert()
+                && (winner.kind() != Cell.Kind.DEFAULT
+                        || stating.stream().anyMatch(one -> one.claim().is(Claim.DEDUCED)));
         unify(
                 row.cells().get(column).stream()
                         .filter(cell -> cell.kind() == Cell.Kind.PLACEHOLDER
@@ -59,16 +68,14 @@ final class Equalities {
                                         && (cell.value().isReal() || (isStated && Unknown.CODE.is(cell.value()))))
                         .toList(),
                 column,
-                strength(row.witnesses().stream()
-                        .filter(one -> one.claim().cell(column) instanceof Cell said
-                                && said.value().equals(winner.value()))
-                        .toList()));
+                strength(stating));
     }
 
+    /** An equality needs a support of each spelling, and so is as deep as the deepest of those. */
     private static Tau strength(List<Image.Witness> supports) {
-        return Doubt.strength(
-                supports.size(),
-                supports.stream().mapToInt(one -> one.claim().depth()).min().orElse(0));
+        Map<List<Value>, Integer> depths = new HashMap<>();
+        supports.forEach(one -> depths.merge(one.part().key(), one.claim().depth(), Math::min));
+        return Doubt.strength(supports.size(), depths.values().stream().reduce(0, Math::max));
     }
 
     /** Rows with the same UNIQUE values have the same key. That says nothing of the rows that their keys refer to. */

@@ -18,6 +18,23 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
         return source == 0;
     }
 
+    /** Of two matches that give one claim, the shallower support counts, and then the later values. */
+    Given joinedWith(Claim first) {
+        Cell[] cells = first.cells().clone();
+        for (int c = 0; c < cells.length; c++) {
+            Cell other = claim.cell(c);
+            cells[c] = cells[c] == null || (other != null && other.age().isAfter(cells[c].age())) ? other : cells[c];
+        }
+        return new Given(
+                peer,
+                head,
+                row,
+                subject,
+                line,
+                source,
+                (claim.depth() < first.depth() ? claim : first).withCells(cells));
+    }
+
     /** Whether it updates the row that its match came from. */
     boolean isReturn() {
         return !claim.exists() && claim.flags() == 0 && head != Plan.SCOUT;

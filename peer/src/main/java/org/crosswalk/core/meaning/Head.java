@@ -140,6 +140,11 @@ public final class Head {
         return null;
     }
 
+    /** False if another atom implies this one, as far as this head goes. */
+    public boolean needs(Atom read) {
+        return body.stream().anyMatch(atom -> atom == read);
+    }
+
     public boolean isDrivenBy(Atom read) {
         return body.get(driver) == read;
     }

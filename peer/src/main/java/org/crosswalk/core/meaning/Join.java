@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Atoms;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Call;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Literal;
@@ -42,6 +44,10 @@ final class Join {
     final int start;
 
     final List<Step> steps = new ArrayList<>();
+    /** For each step, the conditions that can first be decided just before it. A row meets a rule for each laptop, and few select it. */
+    final List<List<Expression>> decidable = new ArrayList<>();
+    /** Those by which the atom that it starts from refers to the others. */
+    final List<Table.ForeignKey> references;
     /** For each body atom, whether each column of its key stands in the head. */
     final boolean[][] isKeySelected;
     /** For each body atom, whether it is still joined once its row has lost its support. */
@@ -69,9 +75,17 @@ final class Join {
         rule.atoms()
                 .forEach(atom ->
                         lingers[atom] = rule.isImplied[atom] && (plan.atlas.isCyclic(rule) || isReadForItsName(atom)));
+        references = rule.body.stream()
+                .flatMap(atom -> Stream.ofNullable(Rule.reference(rule.body.get(start), atom)))
+                .toList();
+        List<Expression> undecided = new ArrayList<>(rule.mapping.conditions());
         List<Integer> open =
                 new ArrayList<>(rule.atoms().filter(atom -> atom != start).toList());
         while (!open.isEmpty()) {
+            decidable.add(undecided.stream()
+                    .filter(test -> known.containsAll(test.slots()))
+                    .toList());
+            undecided.removeAll(decidable.getLast());
             Integer next =
                     Collections.max(open, Comparator.comparingInt(this::rank).thenComparing(Comparator.reverseOrder()));
             open.removeIf(next::equals);

@@ -140,20 +140,26 @@ public final class Life {
                                     mine.claim(),
                                     theirs.claim(),
                                     mine.claim().latest().isNone() ? rel.isRead : isRead)
-                            && (mine.members().equals(theirs.members())
-                                    || ((rel.isParent
-                                                    || mine.claim().is(Claim.DEDUCED)
-                                                    || mine.members()
-                                                            .last()
-                                                            .equals(theirs.members()
-                                                                    .last()))
-                                            && !isDisputed(rel))))) {
+                            && haveLikeMembers(mine, theirs, rel))) {
                 return false;
             }
         }
         return (isLive() || (births.equals(other.births) && rel.isListedByBirth(this) == rel.isListedByBirth(other)))
                 && edits(isRead).equals(other.edits(isRead))
                 && isDisputed(rel) == other.isDisputed(rel);
+    }
+
+    /** A rule asks whether there are any, which is the last unless the row is a parent, and in a dispute who they are. */
+    private boolean haveLikeMembers(Statement mine, Statement theirs, Rel rel) {
+        Stamps these = mine.members();
+        Stamps those = theirs.members();
+        return these.equals(those)
+                || (these.size() > 0
+                        && those.size() > 0
+                        && (rel.isParent
+                                || mine.claim().is(Claim.DEDUCED)
+                                || these.last().equals(those.last()))
+                        && !isDisputed(rel));
     }
 
     private static boolean readsAlike(Claim one, Claim other, boolean[] isRead) {

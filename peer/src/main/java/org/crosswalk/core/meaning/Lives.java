@@ -146,7 +146,7 @@ final class Lives {
                     || !rel.trust.trusts(input.claim().support())
                     || (input.isOwn() && !counts(input, input.claim().birth()))) {
 
-            } else if (input.isOf(life.births)) {
+            } else if (input.isOf(life.births) && !wasDeletedBefore(input, supported)) {
                 life.statements.add(lessErased(input));
             } else {
                 life.patches = State.plus(life.patches, saidAfterItsDelete(input));
@@ -172,6 +172,15 @@ final class Lives {
             life.route = life.statements.getFirst().claim().route();
         }
         return life;
+    }
+
+    /** What had brought a deleted row back has gone again, and only rows that were entered after the delete are left. */
+    private boolean wasDeletedBefore(Statement input, Stamps supported) {
+        if (state.erasures.isEmpty() || input.isOf(supported)) {
+            return false;
+        }
+        Tau deleted = erasedUntil(input.births().last(), Erasure.ROW);
+        return deleted.isSome() && supported.get(0).isAfter(deleted) && !supported.any(birth -> !isOwn(birth));
     }
 
     /** A correction that a delete has hidden here does not come round into the next row under its key. A parent's value does. */
@@ -214,7 +223,7 @@ final class Lives {
         ghost.since = old.since;
         ghost.arrivals = old.arrivals;
         ghost.departures = old.departures;
-        ghost.left = Tau.min(old.left, state.txn);
+        ghost.left = endsUnderItsCorrectedKey(old) ? state.txn : Tau.min(old.left, state.txn);
         ghost.statements = new ArrayList<>();
         for (Statement input : inputs) {
             if (input.claim().exists()
@@ -248,6 +257,17 @@ final class Lives {
         attachEdits(ghost);
         new Seniority(state, rel).order(ghost, old.statements);
         return ghost;
+    }
+
+    /** Such a row has shown until now. If it moves on, its corrections follow it from here. */
+    private boolean endsUnderItsCorrectedKey(Life old) {
+        return rel.canMove
+                && !old.isDead
+                && old.statements.stream().anyMatch(Statement::isOwn)
+                && state.erasures.stream()
+                        .anyMatch(erasure -> erasure.isOwn()
+                                && erasure.stamp().equals(state.txn)
+                                && old.births.has(erasure.birth()));
     }
 
     private Statement lessErased(Statement statement) {

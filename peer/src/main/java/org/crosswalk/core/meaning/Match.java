@@ -69,6 +69,9 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
             }
             return;
         }
+        if (Boolean.FALSE.equals(passes(join.decidable.get(next), slots))) {
+            return;
+        }
         Join.Step step = join.steps.get(next);
         Value[] values = new Value[step.probes().size()];
         for (int i = 0; i < values.length; i++) {
@@ -106,9 +109,13 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
     /** Null if that cannot be computed. */
     @Nullable
     Boolean passes(Value[] values) {
+        return passes(join.rule.mapping.conditions(), values);
+    }
+
+    private static @Nullable Boolean passes(List<Expression> conditions, Value[] values) {
         Boolean verdict = true;
-        for (Expression condition : join.rule.mapping.conditions()) {
-            Value result = compute(condition, values);
+        for (int i = 0; i < conditions.size(); i++) {
+            Value result = compute(conditions.get(i), values);
             if (NOT_COMPUTED.equals(result)) {
                 verdict = null;
             } else if (!(result instanceof Value.Bool(boolean holds) && holds)) {

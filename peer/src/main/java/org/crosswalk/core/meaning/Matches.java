@@ -1,9 +1,7 @@
 package org.crosswalk.core.meaning;
 
-import java.util.Arrays;
+import com.google.common.primitives.Ints;
 import java.util.List;
-import org.crosswalk.core.program.Rule;
-import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -38,14 +36,13 @@ final class Matches {
 
     /** Null if each parent that the rule joins is there, or the row has never had another. */
     private @Nullable Image withEarlierReference(Join join, Image row, Tables now) {
-        for (Atom atom : join.rule.body) {
-            Table.ForeignKey reference = Rule.reference(join.rule.body.get(join.start), atom);
-            if (reference == null || join.rule.deduces) {
-                continue;
+        for (int i = 0; !join.rule.deduces && i < join.references.size(); i++) {
+            Table.ForeignKey reference = join.references.get(i);
+            int[] columns = Ints.toArray(reference.columns());
+            Tau changed = Tau.NONE;
+            for (int column : columns) {
+                changed = Tau.max(changed, row.winner(column).age());
             }
-            int[] columns = Rel.ints(reference.columns());
-            Tau changed =
-                    Arrays.stream(columns).mapToObj(c -> row.winner(c).age()).reduce(Tau.NONE, Tau::max);
             if (changed.isAfter(row.life().since)
                     && !row.at(columns).contains(Value.NULL)
                     && !now.hasParent(row, reference)

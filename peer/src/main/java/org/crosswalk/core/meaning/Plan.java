@@ -80,6 +80,7 @@ public final class Plan {
     private final Rules ever;
 
     private final Head[][] heads;
+    private Atlas latest;
 
     /** For a disk that has no index yet. */
     public Plan(Network network, String name, byte[] networkKey, byte[] peerKey) {
@@ -92,6 +93,7 @@ public final class Plan {
         tags = new Tags(networkKey, peerKey);
         seal = new Seal(tags, peerKey);
         atlas = Atlas.of(network);
+        latest = atlas;
         oldNames = new OldNames(network.editions().getFirst(), networkKey);
         mappings = atlas.numbers.mappings();
         peers = atlas.numbers.peers();
@@ -221,7 +223,16 @@ public final class Plan {
     }
 
     public String peerName(int peer) {
-        return peer >= peers.size() && laterPeers.get(peer) instanceof String name ? name : atlas.numbers.name(peer);
+        return peer >= peers.size() && laterPeers.get(peer) instanceof String name ? name : latest.numbers.name(peer);
+    }
+
+    /** That of the latest edition that the peer knows of, though it may not need it. It serves only to name things for clients. */
+    public Atlas latest() {
+        return latest;
+    }
+
+    public void knowOf(Network later) {
+        latest = Atlas.of(later);
     }
 
     /** Of a peer that came with an edition which this one has not needed. */
@@ -292,17 +303,17 @@ public final class Plan {
     }
 
     Head[] heads(int number, Mapping mapping) {
+        return heads(atlas, number, mapping);
+    }
+
+    public static Head[] heads(Atlas atlas, int number, Mapping mapping) {
         Head[] all = new Head[mapping.head().size()];
         for (int h = 0; h < all.length; h++) {
             Mapping.Atom atom = mapping.head().get(h);
-            all[h] = new Head((number + 1) * HEADS + h, mapping, atom, id(mapping.target(), atom.table()));
+            all[h] = new Head((number + 1) * HEADS + h, mapping, atom, atlas.id(mapping.target(), atom.table()));
         }
         Head.join(all);
         return all;
-    }
-
-    public void forgetOthersHeads() {
-        Arrays.fill(heads, null);
     }
 
     public int id(String peer, Table table) {

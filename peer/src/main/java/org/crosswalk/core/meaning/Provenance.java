@@ -50,7 +50,11 @@ final class Provenance {
             }
         }
         for (int column : target.identity) {
-            route = route.plusColumnsOf(translation.identity(column).cell().route());
+            Translation.Result name = translation.identity(column);
+            route = route.plusColumnsOf(name.cell().route());
+            exists = name.cell().isInsert() && !name.cause().isTakenAlong()
+                    ? exists
+                    : exists.needing(name.cell().needs());
         }
         if (target.gathers || target.combines) {
             homes.replaceAll(Home::asSource);
@@ -158,7 +162,8 @@ final class Provenance {
                         .anyMatch(formula -> formula != null
                                 && rule.isInvented(formula.term())
                                 && formula.operands().isEmpty())
-                && (atlas.recursion.isAround(target.table) || atlas.recursion.inventions.mayNotEnd(rule));
+                && (atlas.recursion.isAround(target.table)
+                        || atlas.recursion.inventions().mayNotEnd(rule));
     }
 
     /** The guard rows that this match rests on, as far as its row could support them. It gives no row that it rests on. */
@@ -227,7 +232,8 @@ final class Provenance {
                 homes.add(first != null ? first : earlier);
             }
         }
-        if (isRemembered(rule.tables[target.anchor])) {
+        if (isRemembered(rule.tables[target.anchor])
+                || derivation.row(target.anchor).rel().copies.get(target.table)) {
             homes.add(derivation.homeHere(target.anchor, witness.part()));
         }
         return homes;

@@ -42,6 +42,9 @@ public final class Rel {
     /** The columns from which a mapping makes the key, or the name, of a copy. */
     public final BitSet namesCopies = new BitSet();
 
+    /** The tables of this peer that mappings make of it alone, and on no cycle. Their rows remember their homes in it. */
+    public final BitSet copies = new BitSet();
+
     public final List<Access> accesses = new ArrayList<>();
     public final Access byKey;
     /** The rows that have moved, or have something to leave to one that has. */
@@ -85,6 +88,8 @@ public final class Rel {
     final List<Access> sameRows = new ArrayList<>();
 
     public boolean isParent;
+    /** A mapping within this peer leads to it. */
+    public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
     boolean hasOneRowForABirth;
     /** A correction can come back to it, and no foreign key leads to it. */
@@ -271,6 +276,7 @@ public final class Rel {
                 table.uniques(),
                 isEager,
                 soleSources,
+                copies,
                 IntStream.range(0, width)
                         .filter(column -> inheritors[column].length > 0)
                         .mapToObj(column -> column + Arrays.toString(inheritors[column]))

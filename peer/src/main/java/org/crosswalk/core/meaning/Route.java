@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import static org.crosswalk.core.program.Places.TABLE_SHIFT;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Places;
@@ -128,7 +129,7 @@ public final class Route {
     }
 
     /** A place that is passed again is no longer old. */
-    Route plus(int step) {
+    public Route plus(int step) {
         int at = 0;
         while (at < steps.length && (steps[at] | OLD) < (step | OLD)) {
             at++;
@@ -152,6 +153,15 @@ public final class Route {
             both = (step & (1 << TABLE_SHIFT) - 4) == 0 ? both : both.plus(step & ~OLD);
         }
         return both;
+    }
+
+    /** With the tables that each of the others {@link #has}, but not their columns. */
+    public Route plusTablesOfAll(List<Route> others) {
+        Route more = this;
+        for (int table : others.stream().flatMapToInt(Route::tables).toArray()) {
+            more = others.stream().allMatch(other -> other.has(table)) ? more.plus(place(table, -1)) : more;
+        }
+        return more;
     }
 
     /** The route of a parent's value that goes on as this child's. */

@@ -41,7 +41,7 @@ public record Said(
     /** Among the stored flips. Format 10 has stored no starts. */
     private static final int HAS_STARTS = 32;
 
-    /** An id went into a key or a reference, so the peer may have entered rows of its own under it. */
+    /** An id went into a key or a reference without its name. The peer may have entered rows under it, and cannot find the real id by itself. */
     public record Told(int peer, Value placeholder, boolean isId) {}
 
     /** A hash of a cell at home, and when the last match that led there ended. */

@@ -272,24 +272,13 @@ public final class Speaker {
         return one.isId() || shown.contains(one);
     }
 
-    /** Of two matches that give one claim, the shallower support counts, and then the later values. */
     void give(Given given) {
         Integer known = places.putIfAbsent(given.isCounted() ? given.identity() : given.place(), claims.size());
         if (known == null) {
             claims.add(given);
             return;
         }
-        Claim first = claims.get(known).claim();
-        Cell[] cells = first.cells().clone();
-        for (int c = 0; c < cells.length; c++) {
-            Cell other = given.claim().cell(c);
-            cells[c] = cells[c] == null || (other != null && other.age().isAfter(cells[c].age())) ? other : cells[c];
-        }
-        Claim both = (given.claim().depth() < first.depth() ? given.claim() : first).withCells(cells);
-        claims.set(
-                known,
-                new Given(
-                        given.peer(), given.head(), given.row(), given.subject(), given.line(), given.source(), both));
+        claims.set(known, given.joinedWith(claims.get(known).claim()));
     }
 
     /** Of the matches that give one fact, the shallowest counts, and then the oldest. */

@@ -126,6 +126,14 @@ public final class State {
         return null;
     }
 
+    /** Whether a source has taken the place of all its supports in a fuller state. A change by that source then reaches none of them. */
+    public boolean missesChange(long source, State fuller) {
+        return fuller.statementOf(source) instanceof Statement changed
+                && changed.claim().exists()
+                && inputs.stream()
+                        .noneMatch(input -> input.claim().exists() && fuller.statementOf(input.source()) != null);
+    }
+
     /** The live one first, and then the ghosts from the latest to the earliest. */
     public List<Life> lives(Rel rel) {
         for (Reading reading = readings; reading != null; reading = reading.other) {

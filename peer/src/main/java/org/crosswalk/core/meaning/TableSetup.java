@@ -56,7 +56,10 @@ final class TableSetup {
     }
 
     private boolean hasOneHeadAtEachPeer(Rel rel) {
-        List<String> sources = plan.mappings.stream()
+        List<String> sources = plan.atlas
+                .numbers
+                .mappingsOf(plan.self)
+                .mapToObj(plan.mappings::get)
                 .filter(mapping -> plan.peer(mapping.target()) == plan.self)
                 .flatMap(mapping -> mapping.head().stream()
                         .filter(atom -> atom.table().name().equals(rel.table.name()))

@@ -92,7 +92,8 @@ final class Terms {
                 }
                 return inventions[slot];
             } else if (derivation.input(target.spots[slot], instead).value() instanceof Value.Placeholder spelled) {
-                boolean isId = atom.table().key().contains(column) || Rule.isReference(atom.table(), column);
+                boolean isId = (atom.table().key().contains(column) || Rule.isReference(atom.table(), column))
+                        && !speaker.plan.atlas.isIdOfANamedRow(rule.mapping.target(), atom.table(), column);
                 speaker.tell(
                         new Said.Told(target.peer, tables.binding.local(spelled), isId), derivation.ghost() == null);
                 return tables.binding.local(spelled);
@@ -174,7 +175,7 @@ final class Terms {
         List<Atom> head = rule.mapping.head();
         Recursion recursion = speaker.plan.atlas.recursion;
         boolean isAround = rule.targets.stream().anyMatch(one -> recursion.isAround(one.table));
-        int mark = isAround ? recursion.inventions.mark(rule, slot) : Inventions.FINITE;
+        int mark = isAround ? recursion.inventions().mark(rule, slot) : Inventions.FINITE;
         List<Value> shared = rule.sharedKey(slot).stream().map(this::spelled).toList();
         boolean isShared = !shared.isEmpty() && !shared.contains(Value.NULL);
         // An old name has no room for a mark, without which an endless cycle is not cut.
@@ -229,7 +230,7 @@ final class Terms {
     /** Whether this head needs an invention for a placeholder that the same endless cycle has invented. */
     boolean inventsFromItsLike() {
         for (Map.Entry<Integer, Set<Integer>> frontier : rule.frontiers().entrySet()) {
-            int mark = speaker.plan.atlas.recursion.inventions.mark(rule, frontier.getKey());
+            int mark = speaker.plan.atlas.recursion.inventions().mark(rule, frontier.getKey());
             if (mark != Inventions.FINITE
                     && frontier.getValue().stream().anyMatch(slot -> Unknown.markOf(spelled(slot)) == mark)) {
                 return !rule.bound.containsAll(Atoms.slots(target.atom));

@@ -103,6 +103,9 @@ final class Translation {
                         : !cell.route().visited(formula.place(), true)
                                 && sent.route().covers(cell.route())) {
                     causes = causes.with(cell.causes());
+                } else if (!formula.owners().contains(spot) && cell.age().equals(sent.age())) {
+                    // Its own echo has taken the place of the reference that chose its parent, and must not end it.
+                    causes = causes.with(cell.causes().only(cause -> cause.isBefore(sent.age())));
                 }
             }
         }

@@ -71,7 +71,7 @@ final class Wiring {
     Wiring(Plan plan) {
         this.plan = plan;
         atlas = plan.atlas;
-        for (Version version : atlas.numbers.versions()) {
+        for (Version version : atlas.numbers.versionsOf(plan.self)) {
             if (plan.peer(version.mapping().source()) != plan.self) {
                 continue;
             }
@@ -110,6 +110,7 @@ final class Wiring {
         noteReads(rule);
         if (peer == plan.self) {
             noteSoleSource(rule);
+            rule.targets.forEach(target -> noteLocalTarget(target, requireNonNull(byTable.get(target.table))));
         }
         boolean circles = atlas.isCyclic(rule) && !rule.deduces;
         noteSpeaker(driver, peer, circles);
@@ -220,6 +221,17 @@ final class Wiring {
                 plan.rel(atom.table().name()).isCircling[term.column()] |= atlas.isCyclic(rule);
             }
         }
+    }
+
+    private void noteLocalTarget(Target target, List<Target> toItsTable) {
+        plan.rel(target.atom.table().name()).isWrittenHere = true;
+        Rel original = rel(target.rule, target.anchor);
+        original.copies.set(
+                target.table,
+                toItsTable.stream()
+                        .filter(other -> Ints.contains(other.rule.tables, original.id))
+                        .allMatch(other ->
+                                other.rule.body.size() == 1 && !other.isCounted && !atlas.isCyclic(other.rule)));
     }
 
     /** For a rule within the peer: it copies a table that no other rule reads. */

@@ -2,6 +2,7 @@ package org.crosswalk.core.migration;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.storage.Meta;
@@ -13,9 +14,17 @@ import org.crosswalk.core.store.Store;
 /** Gives a store the migrations that it has not had. */
 public final class Migrations {
     /** Oldest first. Add one at the end, and raise {@link Format#MIGRATIONS}. */
-    private static final List<Migration> ALL = List.of();
+    private static final List<Migration> ALL = List.of(new Migration(Space.ALIAS, Migrations::moveShownWave));
 
     private Migrations() {}
+
+    /** Shown waves had shared the aliases' space, where those of two peers' numbers looked alike. They have a key and no value. */
+    private static void moveShownWave(Batch batch, byte[] key, byte[] value) {
+        if (key.length > 1 && value.length == 0) {
+            batch.delete(key);
+            batch.put(Space.SHOWN.key().raw(Arrays.copyOfRange(key, 1, key.length)), value);
+        }
+    }
 
     public static void run(Store store) {
         checkState(ALL.size() == Format.MIGRATIONS, "Format.MIGRATIONS must be %s", ALL.size());

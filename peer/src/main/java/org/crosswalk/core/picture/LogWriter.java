@@ -1,6 +1,8 @@
 package org.crosswalk.core.picture;
 
 import java.util.List;
+import java.util.Map;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.request.Signatures;
@@ -25,7 +27,13 @@ public final class LogWriter {
         }
     }
 
-    static Encoder entry(Batch batch, Tau stamp, List<Change> changes, @Nullable Memo memo) {
+    static Map.Entry<Tau, byte[]> entryOf(TypedTransaction typed, Plan plan, Batch batch) {
+        Tau stamp = typed.stamp(plan);
+        return Map.entry(
+                stamp, entry(batch, stamp, typed.changes(plan), typed.memo()).toBytes());
+    }
+
+    private static Encoder entry(Batch batch, Tau stamp, List<Change> changes, @Nullable Memo memo) {
         Encoder entry = new Encoder().tau(Tau.NONE);
         entry.list(changes, change -> change.write(entry, stamp));
         if (memo != null) {

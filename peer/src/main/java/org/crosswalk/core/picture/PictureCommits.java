@@ -29,6 +29,7 @@ final class PictureCommits {
     private final Batch batch;
     private final PictureState state;
     private final PictureRows rows;
+    private final IdBlocks idBlocks;
     private final IdMaker ids;
     /** It only counts for {@link #stamps}, and is never saved. */
     private final Meta clock;
@@ -43,10 +44,8 @@ final class PictureCommits {
         peer = Picture.peerOf(plan);
         rows = new PictureRows(batch, state);
         boolean isRestored = state.source != PictureState.Source.WHOLE;
-        ids = new IdMaker(
-                new IdBlocks(identity.idRange(), peer.name(), plan.peers, isRestored, identity.nonce()),
-                identity.peerKey(),
-                identity.nonce());
+        idBlocks = new IdBlocks(identity.idRange(), peer.name(), plan.peers, isRestored, identity.nonce());
+        ids = new IdMaker(idBlocks, identity.peerKey(), identity.nonce());
         clock = new Meta(batch);
         stamps = new StampClock(plan.self, clock, isRestored);
     }
@@ -64,6 +63,7 @@ final class PictureCommits {
 
     /** @param coreClock its stamp is to be later */
     Outcome commit(@Nullable String id, List<Edit> edits, long coreClock, long wallMs) {
+        idBlocks.noteTime(wallMs);
         if (Intake.rightsIn(edits) != null) {
             return new Outcome.Refused(
                     ForbiddenException.CODE,

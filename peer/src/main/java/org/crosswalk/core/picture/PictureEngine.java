@@ -57,7 +57,6 @@ public final class PictureEngine implements Engine {
     private final PictureSteps steps;
     private final PictureCommits commits;
     private final LaptopLinks laptops;
-    private final TypedCopies copies;
     private final Deque<Submission> submissions = new ArrayDeque<>();
     private @Nullable ChangedRows comparison;
     /** The core has logged all that was typed up to this clock. */
@@ -85,7 +84,10 @@ public final class PictureEngine implements Engine {
         checkUnderNewDefinition();
         steps = new PictureSteps(peer, batch, state);
         commits = new PictureCommits(plan, identity, batch, state);
-        copies = new TypedCopies(plan, batch, core.deposits());
+        core.deposits().log().expect(stamp -> TypedTransaction.exists(stamp.clock(), batch));
+        core.deposits()
+                .copyUnlogged(after -> Optional.ofNullable(TypedTransaction.after(after.clock(), batch))
+                        .map(typed -> LogWriter.entryOf(typed, plan, batch)));
         laptops = new LaptopLinks(state.standsInForLaptops() ? Picture.laptopsOf(plan) : List.of());
     }
 
@@ -111,6 +113,11 @@ public final class PictureEngine implements Engine {
         return opened;
     }
 
+    @Override
+    public void knowOf(Network later) {
+        core.knowOf(later);
+    }
+
     /** It is once the picture is no longer to show. */
     @Override
     public boolean isToBeReopened() {
@@ -124,11 +131,7 @@ public final class PictureEngine implements Engine {
         if (hasServed && state.stage == Stage.REPAIRING) {
             return new Ready(false, List.of(), answers, List.of(), nowMs + PAUSE_MS);
         }
-        if (core.isRecovering()) {
-            copies.sendUpTo(state.clock);
-        }
         Ready ready = core.turn(nowMs, wallMs);
-        hasWorked |= core.isRecovering() && copies.hasMoreToSend(state.clock);
         hasWorked |= advance();
         batch.commit();
         return new Ready(
@@ -251,7 +254,6 @@ public final class PictureEngine implements Engine {
             laptops.connected(neighbour, connection);
         } else {
             core.connected(neighbour, connection);
-            copies.connected(neighbour);
         }
     }
 

@@ -81,11 +81,20 @@ public record RowEdit(
      * @param place its position in its transaction
      */
     Change asChange(Plan plan, Tau stamp, int place) {
+        return asChange(plan, stamp, place, 0, Route.EMPTY);
+    }
+
+    /** Likewise, as if it had come from a neighbour, with values that have been in these places. */
+    Change asStandIn(Plan plan, Tau stamp, int place, Route before) {
+        return asChange(plan, stamp, place, 1, before);
+    }
+
+    private Change asChange(Plan plan, Tau stamp, int place, int depth, Route before) {
         Rel rel = kind == Kind.FILL ? plan.bindings : plan.rel(table);
         Tau seen = seenClock == 0 ? Tau.NONE : Tau.stamp(seenClock + 1, 0);
-        Entering entering = new Entering(rel, stamp, seen, plan.atlas.taint(stamp.origin()));
+        Entering entering = new Entering(rel, stamp, seen, plan.atlas.taint(stamp.origin()), before);
         Claim body = switch (kind) {
-            case INSERT -> entering.insert(place, stamp.origin() == plan.self ? 0 : 1, 0, cells, defaults);
+            case INSERT -> entering.insert(place, depth, 0, cells, defaults);
             case ARRIVE -> entering.insert(place, 0, Claim.MOVED, cells, defaults);
             case UPDATE -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.UPDATE));
             case CORRECTION -> Claim.patch(Tau.NONE, 0, entering.cells(cells, Cell.Verb.CORRECTION));
@@ -107,12 +116,12 @@ public record RowEdit(
         Tau row = kind != Kind.FILL ? seen : Unknown.NAMED.is(key.getFirst()) ? Tau.NONE : stamp;
         KeyedEdit keyed = new KeyedEdit(rel, key, stamp, row, event, body);
         // A stand-in may have the clock of an own transaction, or of another laptop's.
-        long number = stamp.origin() == plan.self ? place : (stamp.origin() + 1L) << Integer.SIZE | place;
+        long number = depth == 0 ? place : (stamp.origin() + 1L) << Integer.SIZE | place;
         List<Value> item = List.of(new Value.Int(stamp.clock()), new Value.Int(number));
         return Change.own(plan.keyedEdits, item, stamp, State.START, keyed.asClaim(stamp), place);
     }
 
-    private record Entering(Rel rel, Tau stamp, Tau seen, Taint taint) {
+    private record Entering(Rel rel, Tau stamp, Tau seen, Taint taint, Route before) {
         Claim insert(int place, int depth, int flags, Map<Integer, Value> entered, Map<Integer, Value> defaults) {
             Cell[] all = cells(entered, Cell.Verb.INSERT);
             defaults.forEach((column, value) -> {
@@ -121,8 +130,8 @@ public record RowEdit(
                             .with(value, value.isReal() ? Cell.Kind.DEFAULT : Cell.Kind.NULL);
                 }
             });
-            Cell exists =
-                    new Entering(rel, stamp, Tau.NONE, taint).cell(rel.key[0], new Value.Bool(true), Cell.Verb.INSERT);
+            Cell exists = new Entering(rel, stamp, Tau.NONE, taint, Route.EMPTY)
+                    .cell(rel.key[0], new Value.Bool(true), Cell.Verb.INSERT);
             return new Claim(stamp.inRound(place), exists, List.of(), stamp, depth, flags, Tau.NONE, all);
         }
 
@@ -144,7 +153,7 @@ public record RowEdit(
                     own,
                     own,
                     taint,
-                    Route.of(rel.place(column)),
+                    before.plus(rel.place(column)),
                     seen,
                     null);
         }

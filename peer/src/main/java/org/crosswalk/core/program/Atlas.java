@@ -1,18 +1,12 @@
 package org.crosswalk.core.program;
 
-import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Network;
-import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Literal;
@@ -24,14 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Tables go by their numbers in routes. It never changes.
  */
 public final class Atlas {
-    private static final Map<Network, Atlas> KNOWN =
-            new MapMaker().weakKeys().weakValues().makeMap();
-
-    /** Hops that any network is allowed, beside those for its size. */
-    private static final int SPARE_HOPS = 12;
-
-    private static final int HOPS_FOR_A_PEER = 3;
-
     public final Numbers numbers;
     public final Trusts trusts;
     public final Recursion recursion;
@@ -39,102 +25,22 @@ public final class Atlas {
     /** No speaker changes what it says from this round on. Only recursion can need more than a few hops for each peer. */
     public final int lastRound;
 
-    private final Unknowns unknowns;
-    private final Homes homes;
-    /** For each table those whose rows can be there on account of its rows. */
-    private final BitSet[] supported;
-    /** For each table those that any mapping which reads it leads to. */
-    private final BitSet[] fed;
-
-    private final BitSet cyclicMappings = new BitSet();
-    private final BitSet withDroppedKeys = new BitSet();
-    /** A place and a table to which some mapping takes it by itself. */
-    private final Set<Long> carried = new HashSet<>();
-    /** The places that a mapping copies within their peer. */
-    private final Set<Integer> copiedWithin = new HashSet<>();
+    private final Findings found;
+    private final Network first;
 
     /** Peers in one process share it. */
     public static Atlas of(Network network) {
-        Atlas atlas = KNOWN.get(network);
-        if (atlas == null) {
-            atlas = new Atlas(network.stored());
-            KNOWN.put(network, atlas);
-        }
-        return atlas;
+        return network.stored().derived(Atlas.class, Atlas::new);
     }
 
     private Atlas(Network network) {
-        numbers = new Numbers(network);
-        trusts = new Trusts(network, numbers);
-        List<Target> ever = numbers.versions().stream()
-                .flatMap(version -> new Rule(version, this).targets.stream())
-                .toList();
-        // Placeholders outlast the text that made them, since own rows may refer to them.
-        unknowns = new Unknowns(numbers, ever);
-        ways = Ways.unbroken(this);
-        List<Target> targets = ever.stream().filter(this::isInGraph).toList();
-        homes = new Homes(numbers, unknowns, targets);
-        supported = Closures.of(
-                numbers.tableCount(),
-                targets,
-                target -> target.rule
-                        .atoms()
-                        .filter(atom -> atom == target.anchor || !target.rule.isImplied[atom])
-                        .mapToInt(atom -> target.rule.tables[atom])
-                        .toArray());
-        fed = Closures.of(numbers.tableCount(), targets, target -> target.rule.tables);
-        targets.forEach(this::noteFlows);
-        recursion = new Recursion(targets, fed);
-        boolean isOpenEnded =
-                recursion.exists() || targets.stream().anyMatch(target -> target.combines && isCyclic(target.rule));
-        lastRound = isOpenEnded ? Tau.LAST_ROUND : Math.min(Tau.LAST_ROUND, Tau.ROUNDS_OF_A_HOP * hops(network));
-    }
-
-    /** A dropped mapping stays in the graph with its last text, so that dropping it changes no other peer's rules. */
-    private boolean isInGraph(Target target) {
-        return target.rule.version.fate() != Fate.DROPPED
-                || target.rule.mapping.equals(numbers.mappings().get(target.rule.number));
-    }
-
-    private void noteFlows(Target target) {
-        Rule rule = target.rule;
-        if (Arrays.stream(rule.tables).anyMatch(table -> table == target.table || fed[target.table].get(table))) {
-            cyclicMappings.set(rule.number);
-        }
-        if (!passesKeyOn(target)) {
-            IntStream.range(0, numbers.tableCount())
-                    .filter(home ->
-                            Arrays.stream(rule.tables).anyMatch(fed[home]::get) && homes.leads(target.table, home))
-                    .filter(home -> !numbers.peerOfTable(home).name().equals(rule.mapping.source()))
-                    .forEach(withDroppedKeys::set);
-        }
-        if (rule.mapping.source().equals(rule.mapping.target())) {
-            target.said.forEach(slot ->
-                    copiedWithin.add(Places.of(rule.tables[target.spots[slot].atom()], target.spots[slot].column())));
-        }
-        if (rule.version.fate() != Fate.DROPPED) {
-            target.atom.terms().stream()
-                    .map(term -> term.value().slots())
-                    .filter(slots -> slots.size() == 1 && target.spots[slots.getFirst()] != null)
-                    .forEach(slots -> carried.add(pair(rule.place(target.spots[slots.getFirst()]), target.table)));
-        }
-    }
-
-    private static long pair(int place, int table) {
-        return (long) place << Integer.SIZE | table;
-    }
-
-    /** The most that any edition needs. A laptop that is added later does not count, since it concerns only its campus. */
-    private int hops(Network network) {
-        int most = 0;
-        for (Network edition : network.editions()) {
-            Collection<Peer> counted = edition.peers().values().stream()
-                    .filter(peer -> edition.edition() == null || !numbers.isLaptop(peer.name()))
-                    .toList();
-            int tables = counted.stream().mapToInt(peer -> peer.tables().size()).sum();
-            most = Math.max(most, Math.max(HOPS_FOR_A_PEER * counted.size(), tables));
-        }
-        return SPARE_HOPS + most;
+        found = Findings.of(network);
+        first = network.editions().getFirst();
+        numbers = found.numbers();
+        trusts = new Trusts(network, numbers, found.named());
+        ways = new Ways(this, found.sources());
+        recursion = found.recursion();
+        lastRound = found.lastRound();
     }
 
     /** Whether each column of the anchor's key, or the name of the row that it leads to, stands as it is in the head. */
@@ -165,7 +71,10 @@ public final class Atlas {
 
     /** A mapping as the first definition had it. */
     Optional<Rule> firstRule(int number) {
-        return numbers.first(number).map(version -> new Rule(version, this));
+        return first.mappings().stream()
+                .skip(number)
+                .findFirst()
+                .map(text -> new Rule(new Version(number, text, Tau.NONE, Tau.NONE, Tau.NEVER, Fate.IN_FORCE), this));
     }
 
     public String peerName(int peer) {
@@ -186,38 +95,46 @@ public final class Atlas {
     }
 
     public boolean isTableOf(int peer, int table) {
-        return table < numbers.tableCount() && numbers.peerOfTable(table).name().equals(numbers.name(peer));
+        return table < numbers.tableCount() && numbers.peersOfTables().get(table) == peer;
     }
 
     /** Whether a row of this table can come back by another peer's mapping that does not select its key. */
     public boolean isKeyDropped(int table) {
-        return withDroppedKeys.get(table);
+        return found.withDroppedKeys().get(table);
     }
 
     /** Null for a table whose ids have no names. */
     public @Nullable List<Integer> naming(int table) {
-        return unknowns.naming(table);
+        return found.unknowns().naming(table);
+    }
+
+    /** Whether a column is the id of a table with a naming, or refers to one. */
+    public boolean isIdOfANamedRow(String peer, Table table, int column) {
+        List<Integer> id = List.of(column);
+        return (table.key().equals(id) && naming(id(peer, table)) != null)
+                || table.foreignKeys().stream()
+                        .anyMatch(key -> key.columns().equals(id) && naming(numbers.table(peer, key.parent())) != null);
     }
 
     public boolean mayBeUnknown(int table, int column) {
-        return unknowns.mayBeUnknown(table, column);
+        return found.unknowns().mayBeUnknown(table, column);
     }
 
     public boolean isCopiedWithinItsPeer(int table, int column) {
-        return copiedWithin.contains(Places.of(table, column));
+        return found.copiedWithin().get(table).get(column);
     }
 
     public boolean carries(int place, int table) {
-        return carried.contains(pair(place, table));
+        return found.carried().get(table).contains(place);
     }
 
     public boolean isCyclic(Rule rule) {
-        return cyclicMappings.get(rule.number);
+        return found.cyclicMappings().get(rule.number);
     }
 
     /** Whether taking back a claim of this head can be part of a dispute without end. */
     public boolean canFlip(int head) {
-        return head < Target.HEADS || (cyclicMappings.get(head / Target.HEADS - 1) && !recursion.paces(head));
+        return head < Target.HEADS || (found.cyclicMappings().get(head / Target.HEADS - 1) && !recursion.paces(head));
     }
 
     public boolean recurses() {
@@ -225,21 +142,36 @@ public final class Atlas {
     }
 
     public boolean supports(int from, int to) {
-        return from == to || supported[from].get(to);
+        return from == to || found.supported().get(from).get(to);
     }
 
     /** Whether a row of one table can come to another, and so has to remember its home there. */
     public boolean leads(int from, int to) {
-        return homes.leads(from, to);
+        return found.leads(from, to);
     }
 
     /** Whether a head's rows lead to other tables than under an earlier edition, of those that its matches can come from. */
     public boolean leadsElsewhere(Target target, Atlas earlier) {
-        return IntStream.range(0, earlier.numbers.tableCount())
+        BitSet differing = differing(
+                found.remembered().get(target.table), earlier.found.remembered().get(target.table));
+        differing.or(differing(
+                found.supported().get(target.table), earlier.found.supported().get(target.table)));
+        differing(numbers.laptops(), earlier.numbers.laptops()).stream()
+                .takeWhile(peer -> peer < earlier.numbers.peers().size())
+                .forEach(peer -> numbers.ofPeers().get(peer).tables().values().forEach(differing::set));
+        return differing.stream()
+                .takeWhile(table -> table < earlier.numbers.tableCount())
                 .filter(table -> leads(target.table, table) != earlier.leads(target.table, table)
                         || supports(target.table, table) != earlier.supports(target.table, table))
-                .anyMatch(table ->
-                        Arrays.stream(target.rule.tables).anyMatch(read -> table == read || fed[table].get(read)));
+                .anyMatch(table -> Arrays.stream(target.rule.tables)
+                        .anyMatch(read -> table == read || recursion.feeds(table, read)));
+    }
+
+    private static BitSet differing(BitSet one, BitSet other) {
+        BitSet differing = new BitSet();
+        differing.or(one);
+        differing.xor(other);
+        return differing;
     }
 
     public Taint suspects() {

@@ -1,11 +1,10 @@
 package org.crosswalk.core.program;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
-import com.google.common.graph.Traverser;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -37,28 +36,21 @@ final class Closures {
         return edges.build();
     }
 
-    /** Kosaraju's order gives each cycle as a whole, after all that it leads to. */
-    private static BitSet[] closure(int tables, ImmutableSetMultimap<Integer, Integer> edges) {
+    static BitSet[] closure(int tables, ImmutableSetMultimap<Integer, Integer> edges) {
         BitSet[] reached = new BitSet[tables];
         Interner<BitSet> shared = Interners.newStrongInterner();
-        Traverser<Integer> amongOpen =
-                Traverser.forGraph(table -> Iterables.filter(edges.get(table), next -> reached[next] == null));
-        Iterable<Integer> order = Traverser.<Integer>forGraph(edges.inverse()::get)
-                .depthFirstPostOrder(IntStream.range(0, tables).boxed().toList());
-        for (int first : ImmutableList.copyOf(order).reverse()) {
-            if (reached[first] == null) {
-                List<Integer> cycle = ImmutableList.copyOf(amongOpen.breadthFirst(first));
-                BitSet all = new BitSet(0);
-                for (int next : Iterables.concat(Iterables.transform(cycle, edges::get))) {
-                    if (!all.get(next) && reached[next] != null) {
-                        all.or(reached[next]);
-                    }
-                    all.set(next);
+        Components cycles = new Components(tables, table -> Ints.toArray(edges.get(table)), cycle -> {
+            BitSet all = new BitSet(0);
+            for (int next : Iterables.concat(Iterables.transform(cycle, edges::get))) {
+                if (!all.get(next) && reached[next] != null) {
+                    all.or(reached[next]);
                 }
-                BitSet one = shared.intern(all);
-                cycle.forEach(table -> reached[table] = one);
+                all.set(next);
             }
-        }
+            BitSet one = shared.intern(all);
+            cycle.forEach(table -> reached[table] = one);
+        });
+        IntStream.range(0, tables).forEach(cycles::findFrom);
         return reached;
     }
 

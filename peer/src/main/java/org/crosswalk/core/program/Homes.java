@@ -4,14 +4,12 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * In which tables a row must remember its homes. It does so where it can come to. A child that brings a parent under an invented id
  * remembers that parent's, and a parent remembers those of its own kind that its children will need.
  */
 final class Homes {
-    private final Numbers numbers;
     private final Unknowns unknowns;
     /** By the table of the row. */
     private final BitSet[] remembered;
@@ -21,25 +19,24 @@ final class Homes {
     private final Interner<BitSet> shared = Interners.newWeakInterner();
     private boolean hasGrown;
 
-    private final BitSet ofLaptops = new BitSet();
-
-    Homes(Numbers numbers, Unknowns unknowns, List<Target> targets) {
-        this.numbers = numbers;
+    private Homes(int tables, Unknowns unknowns, List<Target> targets) {
         this.unknowns = unknowns;
-        int tables = numbers.tableCount();
-        IntStream.range(0, tables)
-                .filter(table -> numbers.isLaptop(numbers.peerOfTable(table).name()))
-                .forEach(ofLaptops::set);
         remembered = Closures.byAnchors(tables, targets);
         originals = Closures.byAnchorsBackwards(
                 tables,
                 targets.stream()
                         .filter(target -> !target.gathers && !target.combines)
                         .toList());
+    }
+
+    /** For each table those in which its rows remember homes. */
+    static List<BitSet> remembered(int tables, Unknowns unknowns, List<Target> targets) {
+        Homes homes = new Homes(tables, unknowns, targets);
         do {
-            hasGrown = false;
-            targets.forEach(this::spread);
-        } while (hasGrown);
+            homes.hasGrown = false;
+            targets.forEach(homes::spread);
+        } while (homes.hasGrown);
+        return List.of(homes.remembered);
     }
 
     private void remember(int table, BitSet more) {
@@ -69,17 +66,5 @@ final class Homes {
                 remember(read[atom], ofItsKind);
             }
         }
-    }
-
-    /** Only its campus remembers a home on a laptop. One in a table of a later edition is passed on. */
-    boolean leads(int from, int to) {
-        if (to >= remembered.length) {
-            return to != Places.NO_TABLE;
-        } else if (!remembered[from].get(to) || !ofLaptops.get(to)) {
-            return remembered[from].get(to);
-        }
-        String holder = numbers.peerOfTable(from).name();
-        String home = numbers.peerOfTable(to).name();
-        return home.equals(holder) || numbers.isLaptopOf(home, holder);
     }
 }

@@ -69,7 +69,7 @@ public final class InventedIds {
                 rule.number,
                 rule.placeOfInvention(variable),
                 atlas.recursion.isAround(holder.table)
-                        ? atlas.recursion.inventions.mark(rule, variable)
+                        ? atlas.recursion.inventions().mark(rule, variable)
                         : Inventions.FINITE,
                 values.stream()
                         .map(slot -> List.of(rule.tables[holder.spots[slot].atom()], holder.spots[slot].column()))

@@ -1,5 +1,7 @@
 package org.crosswalk.core.program;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,7 +49,9 @@ public final class Rule {
     /** All its heads give deductions. */
     public final boolean deduces;
 
-    private final Atlas atlas;
+    /** Null while the atlas itself is being made. */
+    private final @Nullable Atlas atlas;
+
     private final Map<Integer, Optional<FirstText>> firstTexts = new HashMap<>();
     private final Map<Integer, List<Integer>> namings = new HashMap<>();
     private final Map<Integer, Optional<Atom>> owners = new HashMap<>();
@@ -57,6 +61,10 @@ public final class Rule {
     private @Nullable Map<Integer, Set<Integer>> frontiers;
 
     public Rule(Version version, Atlas atlas) {
+        this(version, atlas.numbers, atlas);
+    }
+
+    Rule(Version version, Numbers numbers, @Nullable Atlas atlas) {
         this.version = version;
         this.atlas = atlas;
         number = version.number();
@@ -65,7 +73,7 @@ public final class Rule {
         changed = version.from();
         body = mapping.body();
         tables = body.stream()
-                .mapToInt(atom -> atlas.id(mapping.source(), atom.table()))
+                .mapToInt(atom -> numbers.table(mapping.source(), atom.table().name()))
                 .toArray();
         terms = body.stream().map(atom -> atom.terms().toArray(Term[]::new)).toArray(Term[][]::new);
         isImplied = new boolean[body.size()];
@@ -77,14 +85,17 @@ public final class Rule {
             reaches.getLast().add(a);
         }
         mapping.head()
-                .forEach(atom ->
-                        targets.add(new Target(this, targets.size(), atlas.id(mapping.target(), atom.table()))));
+                .forEach(atom -> targets.add(new Target(
+                        this,
+                        targets.size(),
+                        numbers.table(mapping.target(), atom.table().name()))));
         targets.forEach(Target::findGuards);
         // The atlas has no use for the drivers of the rules that it makes for itself.
-        deduces = atlas.recursion != null && targets.stream().allMatch(target -> atlas.recursion.deduces(target.id));
+        deduces = atlas != null && targets.stream().allMatch(target -> atlas.recursion.deduces(target.id));
         driver = atoms().max(Comparator.comparingInt((Integer atom) ->
                                 reach(atom).size() + (!deduces && decidesAllAnchors(atom) ? body.size() : 0))
-                        .thenComparing(atom -> deduces && atlas.recursion.feeds(targets.getFirst().table, tables[atom]))
+                        .thenComparing(atom -> deduces
+                                && requireNonNull(atlas).recursion.feeds(targets.getFirst().table, tables[atom]))
                         .thenComparing(atom -> targets.stream().anyMatch(target -> target.anchor == atom))
                         .thenComparing(Comparator.reverseOrder()))
                 .orElseThrow();
@@ -180,7 +191,10 @@ public final class Rule {
     public @Nullable FirstText firstText(int variable) {
         return firstTexts
                 .computeIfAbsent(
-                        variable, _ -> atlas.firstRule(number).flatMap(first -> FirstText.of(first, this, variable)))
+                        variable,
+                        _ -> requireNonNull(atlas)
+                                .firstRule(number)
+                                .flatMap(first -> FirstText.of(first, this, variable)))
                 .orElse(null);
     }
 

@@ -22,43 +22,14 @@ import org.jspecify.annotations.Nullable;
 public final class Trusts {
     private final Numbers numbers;
     private final List<Network> editions;
-    private final BitSet ranked = new BitSet();
-    private final BitSet distrusted = new BitSet();
+    private final NamedOrigins named;
     private final Taint suspects;
-    private final Map<Integer, Tau> heededByAll = new HashMap<>();
-    /** By peer. What a laptop and its campus accept of each other is nobody else's concern. */
-    private final Map<String, Map<Integer, Tau>> heededByPair = new HashMap<>();
 
-    Trusts(Network network, Numbers numbers) {
+    Trusts(Network network, Numbers numbers, NamedOrigins named) {
         this.numbers = numbers;
+        this.named = named;
         editions = network.editions();
-        for (Network edition : editions) {
-            for (Peer peer : edition.peers().values()) {
-                Stream.concat(Stream.of(peer.trust().general()), peer.trust().tables().values().stream())
-                        .forEach(rules -> note(peer.name(), rules, edition.since()));
-            }
-        }
-        suspects = Taint.of(distrusted.stream());
-    }
-
-    private void note(String peer, Trust.Rules rules, Tau stamp) {
-        known(rules.rank().keySet().stream()).forEach(ranked::set);
-        known(rules.distrust().stream()).forEach(distrusted::set);
-        known(rules.acceptDeletes().stream()).forEach(origin -> {
-            String name = numbers.name(origin);
-            if (numbers.isLaptopOf(name, peer) || numbers.isLaptopOf(peer, name)) {
-                Stream.of(peer, name)
-                        .forEach(end -> heededByPair
-                                .computeIfAbsent(end, _ -> new HashMap<>())
-                                .putIfAbsent(origin, stamp));
-            } else {
-                heededByAll.putIfAbsent(origin, stamp);
-            }
-        });
-    }
-
-    private IntStream known(Stream<String> names) {
-        return names.mapToInt(numbers::peer).filter(origin -> origin >= 0);
+        suspects = Taint.of(named.distrusted().stream());
     }
 
     /** The origins that some peer distrusts, or has ever distrusted. */
@@ -68,25 +39,25 @@ public final class Trusts {
 
     /** Whether some peer ranks this origin, or has ever done so. */
     public boolean isRanked(int origin) {
-        return ranked.get(origin);
+        return named.ranked().get(origin);
     }
 
     /** The deletes that a peer passes on, since somebody may accept them. */
     public Grants heededAt(String peer) {
-        Map<Integer, Tau> all = new HashMap<>(heededByAll);
-        heededByPair.getOrDefault(peer, Map.of()).forEach((origin, since) -> all.merge(origin, since, Tau::min));
+        Map<Integer, Tau> all = new HashMap<>(named.heededByAll());
+        named.heededByPair().get(numbers.peer(peer)).forEach((origin, since) -> all.merge(origin, since, Tau::min));
         return new Grants(all);
     }
 
     /** All that one peer's rules need to know of the others' trust. */
     public Object asSeenFrom(String peer) {
-        return List.of(ranked, heededAt(peer), suspects);
+        return List.of(named.ranked(), heededAt(peer), suspects);
     }
 
     /** By origin. Empty if all are 0. */
     public int[] ranks(String peer, String table) {
         int[] ranks = new int[numbers.peers().size()];
-        ranked.stream()
+        named.ranked().stream()
                 .forEach(origin -> ranks[origin] =
                         last(peer, origin) instanceof Trust trust ? trust.rank(table, numbers.name(origin)) : 0);
         return IntStream.of(ranks).anyMatch(rank -> rank != 0) ? ranks : new int[0];
@@ -94,7 +65,7 @@ public final class Trusts {
 
     /** The origins whose entries a table refuses. */
     public Taint distrusted(String peer, String table) {
-        return Taint.of(distrusted.stream()
+        return Taint.of(suspects.origins()
                 .filter(origin ->
                         last(peer, origin) instanceof Trust trust && trust.distrusts(table, numbers.name(origin))));
     }
@@ -102,7 +73,7 @@ public final class Trusts {
     /** The origins under a peer's {@code strict_order}. */
     public BitSet strict(String peer) {
         BitSet origins = new BitSet();
-        known(editions.stream()
+        numbers.known(editions.stream()
                         .flatMap(edition -> Stream.ofNullable(edition.peers().get(peer)))
                         .flatMap(then -> then.trust().strictOrder().stream()))
                 .filter(origin -> last(peer, origin) instanceof Trust trust

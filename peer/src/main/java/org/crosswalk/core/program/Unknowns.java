@@ -2,13 +2,9 @@ package org.crosswalk.core.program;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Peer;
@@ -17,45 +13,55 @@ import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Variable;
 import org.jspecify.annotations.Nullable;
 
-/** Where placeholders can come to stand, and which columns name the rows whose ids are invented. */
-final class Unknowns {
-    private final Numbers numbers;
-    /** By table. */
-    private final Map<Integer, List<Integer>> namings = new HashMap<>();
-    /** The places that can hold a placeholder which may get bound. */
-    private final Set<Integer> unknowns = new HashSet<>();
-
-    Unknowns(Numbers numbers, List<Target> targets) {
-        this.numbers = numbers;
-        int known;
-        do {
-            known = namings.size() + unknowns.size();
-            targets.forEach(this::findNaming);
-            targets.forEach(this::findUnknowns);
+/**
+ * Where placeholders can come to stand, and which columns name the rows whose ids are invented. Both go by table.
+ *
+ * @param namings empty for a table whose ids have no names
+ * @param columns those that can hold a placeholder which may get bound
+ */
+record Unknowns(Numbers numbers, List<List<Integer>> namings, List<BitSet> columns) {
+    static Unknowns of(Numbers numbers, List<Target> targets) {
+        Unknowns found = new Unknowns(numbers, numbers.forEachTable(ArrayList::new), numbers.forEachTable(BitSet::new));
+        for (int known = -1; known < found.count(); ) {
+            known = found.count();
+            targets.forEach(found::findNaming);
+            targets.forEach(found::findUnknowns);
             IntStream.range(0, numbers.tableCount())
                     .filter(id -> numbers.table(id) != null)
-                    .forEach(this::spreadUnknowns);
-        } while (known < namings.size() + unknowns.size());
-        nameParents(targets);
+                    .forEach(found::spreadUnknowns);
+        }
+        found.nameParents(targets);
+        return found;
+    }
+
+    private int count() {
+        return namings.stream().mapToInt(List::size).sum()
+                + columns.stream().mapToInt(BitSet::cardinality).sum();
+    }
+
+    private void nameIfNameless(int table, List<Integer> naming) {
+        if (naming(table) == null) {
+            namings.get(table).addAll(naming);
+        }
     }
 
     /** The mapping that invents a table's ids decides, and tables that copy those ids follow. */
     private void findNaming(Target target) {
         Table table = target.atom.table();
         if (table.key().size() != 1
-                || namings.containsKey(target.table)
+                || naming(target.table) != null
                 || !(Atoms.term(target.atom, table.key().getFirst()) instanceof Variable(int id))) {
             return;
         }
         Rule rule = target.rule;
         Atom anchor = rule.body.get(target.anchor);
-        List<Integer> theirs = namings.get(rule.tables[target.anchor]);
+        List<Integer> theirs = naming(rule.tables[target.anchor]);
         if (!rule.bound.contains(id) && !rule.naming(id).isEmpty() && target.atom.equals(rule.owner(id))) {
-            namings.put(target.table, rule.naming(id));
+            nameIfNameless(target.table, rule.naming(id));
         } else if (theirs != null && Rule.keyOf(anchor).contains(id)) {
             table.uniques().stream()
                     .filter(unique -> Rule.variables(target.atom, unique).equals(Rule.variables(anchor, theirs)))
-                    .forEach(unique -> namings.putIfAbsent(target.table, unique));
+                    .forEach(unique -> nameIfNameless(target.table, unique));
         }
     }
 
@@ -77,7 +83,7 @@ final class Unknowns {
                     && mayBeUnknown(id, key)
                     && !Rule.isReference(table, key)
                     && !table.uniques().isEmpty()) {
-                namings.putIfAbsent(id, table.uniques().getFirst());
+                nameIfNameless(id, table.uniques().getFirst());
             }
         }
     }
@@ -94,7 +100,7 @@ final class Unknowns {
                                     && mayBeUnknown(
                                             rule.tables[target.spots[slot].atom()], target.spots[slot].column()));
             if (isUnknown) {
-                unknowns.add(Places.of(target.table, c));
+                columns.get(target.table).set(c);
             }
         }
     }
@@ -107,15 +113,13 @@ final class Unknowns {
                 child.key().size() == 1 && mayBeUnknown(table, child.key().getFirst());
         for (Table.ForeignKey key : child.foreignKeys()) {
             for (int i = 0; i < key.columns().size(); i++) {
-                List<Integer> ends = List.of(
-                        Places.of(table, key.columns().get(i)),
-                        Places.of(
-                                numbers.table(peer.name(), key.parent()),
-                                key.parentColumns().get(i)));
-                if (!Collections.disjoint(unknowns, ends)
-                        || (mayBeInvented
-                                && child.columns().get(key.columns().get(i)).notNull())) {
-                    unknowns.addAll(ends);
+                int column = key.columns().get(i);
+                int parent = numbers.table(peer.name(), key.parent());
+                if (mayBeUnknown(table, column)
+                        || mayBeUnknown(parent, key.parentColumns().get(i))
+                        || (mayBeInvented && child.columns().get(column).notNull())) {
+                    columns.get(table).set(column);
+                    columns.get(parent).set(key.parentColumns().get(i));
                 }
             }
         }
@@ -123,10 +127,14 @@ final class Unknowns {
 
     @Nullable
     List<Integer> naming(int table) {
-        return namings.get(table);
+        return isTable(table) && !namings.get(table).isEmpty() ? namings.get(table) : null;
     }
 
     boolean mayBeUnknown(int table, int column) {
-        return unknowns.contains(Places.of(table, column));
+        return isTable(table) && columns.get(table).get(column);
+    }
+
+    private boolean isTable(int number) {
+        return number >= 0 && number < columns.size();
     }
 }

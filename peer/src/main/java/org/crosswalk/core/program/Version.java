@@ -4,8 +4,8 @@ import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.value.Tau;
 
 /**
- * One text of a mapping, and the transactions that it runs for. The times of two versions with one number do not overlap, unless one is
- * dropped.
+ * One text of a mapping, and the transactions that it runs for. Versions with one number run at the same time
+ * only where they have taken the place of several mappings.
  *
  * @param added since when a mapping with its number has run
  * @param from the stamp of the first transaction or edition that it runs for

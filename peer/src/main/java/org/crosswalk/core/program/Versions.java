@@ -1,7 +1,12 @@
 package org.crosswalk.core.program;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,12 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Coverage;
+import org.crosswalk.model.network.EditionLine;
 import org.crosswalk.model.network.Mapping;
-import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Overlap;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
@@ -43,8 +46,14 @@ final class Versions {
         }
     }
 
-    /** In the order in which the peers first had a mapping, and then oldest first. */
+    /** Oldest first. */
     private final Map<Ends, List<Version>> byEnds = new LinkedHashMap<>();
+    /** The order in which the peers first had a mapping. */
+    private final Map<Ends, Integer> seniority = new HashMap<>();
+
+    private final Multimap<Ends, Mapping> inForce = MultimapBuilder.hashKeys()
+            .treeSetValues(Comparator.comparing(Mapping::name))
+            .build();
 
     private final Map<Name, Integer> numbers = new HashMap<>();
     /** By number: the texts that had run when a mapping was dropped, until it is put back. */
@@ -52,24 +61,30 @@ final class Versions {
 
     private int count;
 
-    /** Takes the next edition. Returns the peers whose mappings it changes. */
-    List<Ends> follow(Network edition) {
-        Map<Ends, List<Mapping>> written = edition.mappings().stream()
-                .collect(Collectors.groupingBy(Ends::of, LinkedHashMap::new, Collectors.toList()));
-        written.keySet().forEach(ends -> byEnds.computeIfAbsent(ends, _ -> new ArrayList<>()));
-        Set<Name> names = edition.mappings().stream().map(Name::of).collect(Collectors.toSet());
-        edition.mappings().forEach(mapping -> number(mapping, names));
-        boolean keepsRows = edition.edition() != null && edition.edition().keepsRows();
+    /** Takes the next edition, with the peers that the last did not have. Returns the peers whose mappings it changes. */
+    List<Ends> follow(EditionLine.Change edition, Set<String> joining) {
+        edition.goingMappings().forEach(mapping -> inForce.remove(Ends.of(mapping), mapping));
+        for (Mapping mapping : edition.comingMappings()) {
+            inForce.put(Ends.of(mapping), mapping);
+            byEnds.computeIfAbsent(Ends.of(mapping), _ -> new ArrayList<>());
+            seniority.putIfAbsent(Ends.of(mapping), seniority.size());
+        }
+        edition.comingMappings().forEach(this::number);
+        List<Ends> touched = Stream.concat(edition.goingMappings().stream(), edition.comingMappings().stream())
+                .map(Ends::of)
+                .distinct()
+                .sorted(Comparator.comparing(seniority::get))
+                .toList();
         List<Ends> changed = new ArrayList<>();
-        byEnds.forEach((ends, versions) -> {
-            if (edition.edition() != null
-                    && !edition.edition().earlier().peers().keySet().containsAll(List.of(ends.source, ends.target))) {
-                written.getOrDefault(ends, List.of()).forEach(mapping -> bridge(mapping, edition.since()));
+        for (Ends ends : touched) {
+            List<Mapping> written = List.copyOf(inForce.get(ends));
+            if (joining.contains(ends.source) || joining.contains(ends.target)) {
+                written.forEach(mapping -> bridge(mapping, edition.stamp()));
             }
-            if (follow(versions, written.getOrDefault(ends, List.of()), edition.since(), keepsRows)) {
+            if (follow(requireNonNull(byEnds.get(ends)), written, edition.stamp(), edition.keepsRows())) {
                 changed.add(ends);
             }
-        });
+        }
         return changed;
     }
 
@@ -86,14 +101,14 @@ final class Versions {
     }
 
     /** A mapping that has only been renamed keeps its number too. */
-    private void number(Mapping mapping, Set<Name> written) {
+    private void number(Mapping mapping) {
         if (numbers.containsKey(Name.of(mapping))) {
             return;
         }
         for (Version old : byEnds.getOrDefault(Ends.of(mapping), List.of())) {
             Name former = Name.of(old.mapping());
             if (old.fate() == Fate.IN_FORCE
-                    && !written.contains(former)
+                    && inForce.get(former.ends).stream().map(Name::of).noneMatch(former::equals)
                     && hasSameText(old.mapping(), mapping)
                     && numbers.remove(former, old.number())) {
                 numbers.put(Name.of(mapping), old.number());
@@ -158,13 +173,10 @@ final class Versions {
         Tau from = former.isEmpty() ? stamp : former.getFirst().from();
         versions.replaceAll(
                 old -> old.number() == number && old.until().isAfter(from) ? old.ended(stamp, Fate.DROPPED) : old);
-        // One text cannot select just what several have selected at one time.
-        boolean isOneAtATime = IntStream.range(1, former.size())
-                .allMatch(i -> former.get(i - 1).until().isAtMost(former.get(i).from()));
-        for (Version old : isOneAtATime ? former : List.<Version>of()) {
+        for (Version old : former) {
             append(versions, number, Overlap.of(mapping, old.mapping()), old.from(), old.until());
         }
-        append(versions, number, mapping, isOneAtATime ? stamp : from, Tau.NEVER);
+        append(versions, number, mapping, stamp, Tau.NEVER);
     }
 
     /** The same text without a break is one version. */
@@ -185,14 +197,18 @@ final class Versions {
     }
 
     /** By number, and then oldest first. Each is laid on its tables as they last were. */
-    List<Version> all(BiFunction<String, String, Table> tables) {
-        return byEnds.values().stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingInt(Version::number))
-                .map(version -> version.fate() == Fate.IN_FORCE
-                        ? version
-                        : version.with(version.mapping().on(tables)))
+    List<List<Version>> all(BiFunction<String, String, Table> tables) {
+        List<List<Version>> all = Stream.<List<Version>>generate(() -> new ArrayList<>(1))
+                .limit(count)
                 .toList();
+        for (Version version : Iterables.concat(byEnds.values())) {
+            all.get(version.number())
+                    .add(
+                            version.fate() == Fate.IN_FORCE
+                                    ? version
+                                    : version.with(version.mapping().on(tables)));
+        }
+        return all;
     }
 
     private static List<String> headTables(Mapping mapping) {

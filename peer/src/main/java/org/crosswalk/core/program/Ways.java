@@ -1,9 +1,8 @@
 package org.crosswalk.core.program;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -15,40 +14,51 @@ import org.crosswalk.model.value.Tau;
 public final class Ways {
     private final Atlas atlas;
     /** For each table those that lead to it in one hop. */
-    private final SetMultimap<Integer, Integer> sources = HashMultimap.create();
+    private final List<Set<Integer>> sources;
 
-    private Ways(Atlas atlas) {
+    Ways(Atlas atlas, List<Set<Integer>> sources) {
         this.atlas = atlas;
+        this.sources = sources;
     }
 
     /** By those that are not dropped, and are none of these. */
     public static Ways without(Atlas atlas, Set<String> mappings) {
-        Ways ways = new Ways(atlas);
-        ways.forEachHop(
+        return new Ways(atlas, sourcesWithout(atlas.numbers, mappings));
+    }
+
+    private static List<Set<Integer>> sourcesWithout(Numbers numbers, Set<String> mappings) {
+        List<Set<Integer>> sources = numbers.forEachTable(HashSet::new);
+        forEachHop(
+                numbers,
                 text -> text.fate() == Fate.KEPT
                         || (text.fate() == Fate.IN_FORCE
                                 && !mappings.contains(text.mapping().name())),
-                ways.sources::put);
-        return ways;
+                (to, from) -> sources.get(to).add(from));
+        return sources;
     }
 
     /** By those that are not dropped, but not between two tables whose mapping the latest edition that drops anything has narrowed. */
-    static Ways unbroken(Atlas atlas) {
-        Tau lastDrop = atlas.numbers.versions().stream()
+    static List<Set<Integer>> unbrokenSources(Numbers numbers) {
+        Tau lastDrop = numbers.versions().stream()
                 .filter(text -> text.fate() == Fate.DROPPED)
                 .map(Version::until)
                 .reduce(Tau.NONE, Tau::max);
-        Ways ways = without(atlas, Set.of());
-        ways.forEachHop(text -> text.fate() == Fate.DROPPED && text.until().equals(lastDrop), ways.sources::remove);
-        return ways;
+        List<Set<Integer>> sources = sourcesWithout(numbers, Set.of());
+        forEachHop(
+                numbers,
+                text -> text.fate() == Fate.DROPPED && text.until().equals(lastDrop),
+                (to, from) -> sources.get(to).remove(from));
+        return sources;
     }
 
-    private void forEachHop(Predicate<Version> counts, BiConsumer<Integer, Integer> toAndFrom) {
-        for (Version text : Iterables.filter(atlas.numbers.versions(), counts::test)) {
+    private static void forEachHop(Numbers numbers, Predicate<Version> counts, BiConsumer<Integer, Integer> toAndFrom) {
+        for (Version text : Iterables.filter(numbers.versions(), counts::test)) {
             Mapping mapping = text.mapping();
             for (Mapping.Atom head : mapping.head()) {
-                int to = atlas.id(mapping.target(), head.table());
-                mapping.body().forEach(atom -> toAndFrom.accept(to, atlas.id(mapping.source(), atom.table())));
+                int to = numbers.table(mapping.target(), head.table().name());
+                mapping.body()
+                        .forEach(atom -> toAndFrom.accept(
+                                to, numbers.table(mapping.source(), atom.table().name())));
             }
         }
     }

@@ -10,6 +10,7 @@ import org.crosswalk.core.delivery.RepairNote;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
@@ -65,7 +66,8 @@ public final class FormerNeighbours {
 
     public static Set<String> of(Network network, String peer) {
         Set<String> formers = new TreeSet<>(network.neighbours(peer));
-        for (Version version : Atlas.of(network).numbers.versions()) {
+        Numbers numbers = Atlas.of(network).numbers;
+        for (Version version : numbers.versionsOf(numbers.peer(peer))) {
             Mapping mapping = version.mapping();
             if (version.fate() != Fate.DROPPED
                     && (mapping.source().equals(peer) || mapping.target().equals(peer))) {

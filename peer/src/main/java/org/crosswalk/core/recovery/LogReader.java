@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.request.Signatures;
@@ -34,8 +35,8 @@ final class LogReader {
         return isDone;
     }
 
-    /** The changes of the next entries. It counts those as logged, and tells of each request and its answer. */
-    List<Change> next(BiConsumer<String, byte[]> requests) {
+    /** The changes of the next entries. It counts those as logged, and tells of each request with its answer, and of each page of kept history. */
+    List<Change> next(BiConsumer<String, byte[]> requests, Consumer<byte[]> history) {
         Map<Tau, byte[]> page = new LinkedHashMap<>();
         pageBytes = 0;
         batch.scan(Space.LOG.key(), Space.LOG.key().tau(meta.lastLogged.next()), (key, entry) -> {
@@ -62,6 +63,9 @@ final class LogReader {
             }
             if (in.hasMore()) {
                 Signatures.put(stamp.clock(), Signatures.read(in), batch);
+            }
+            if (in.hasMore()) {
+                history.accept(in.bytes());
             }
         });
         return changes;

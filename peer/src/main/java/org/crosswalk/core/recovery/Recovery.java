@@ -1,5 +1,6 @@
 package org.crosswalk.core.recovery;
 
+import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ public final class Recovery {
         /** Runs speakers as part of the repair. */
         void speak(Firing firing);
 
+        void restoreHistory(byte[] page);
+
         boolean hasJobs();
     }
 
@@ -65,7 +68,7 @@ public final class Recovery {
     private final RepeatedRequests requests;
     private final LogReader log;
     private final Supplies supplies;
-    private final Differences differences;
+    private final EarlierLivesDiff differences;
     private final OpenWaves openWaves;
     private final FirstRead firstRead;
     private final RepairNeeds repairNeeds = new RepairNeeds();
@@ -75,6 +78,10 @@ public final class Recovery {
     private final Set<Link> withLeftovers = new HashSet<>();
 
     private Phase phase;
+
+    /** It has begun to speak before a neighbour that recovers too had supplied all. */
+    private boolean hasSpokenEarly;
+
     private int speakingTable;
     private @Nullable Key lastSpeaker;
 
@@ -94,13 +101,13 @@ public final class Recovery {
         requests = new RepeatedRequests(layers.plan(), layers.batch());
         log = new LogReader(layers.plan(), layers.batch(), meta);
         supplies = new Supplies(layers.plan().self, delivery.links);
-        differences = new Differences(layers.plan(), layers.batch());
+        differences = new EarlierLivesDiff(layers.plan(), layers.batch());
         openWaves = new OpenWaves(layers);
         firstRead = new FirstRead(layers);
         phase = meta.isRecovering ? Phase.COLLECTING : Phase.READY;
     }
 
-    public Differences differences() {
+    public EarlierLivesDiff differences() {
         return differences;
     }
 
@@ -151,12 +158,13 @@ public final class Recovery {
         return phase == Phase.READY ? changes : differences.lackedBy(link.peer, changes);
     }
 
-    /** What a repair's changes must wait for at a neighbour. One that recovers too finds that out by itself. */
+    /** What a repair's changes must wait for at a neighbour. One that recovers too finds that out by itself. A repair that may correct itself rests on itself. */
     public Set<Tau> needsOfRepair(Link link, Tau wave, List<Change> changes) {
         if (phase == Phase.READY) {
             return repairNeeds.of(wave);
         }
-        return link.isRecovering() ? Set.of() : openWaves.possibleCauses(changes);
+        Set<Tau> causes = link.isRecovering() ? Set.of() : openWaves.possibleCauses(changes);
+        return hasSpokenEarly ? Sets.union(causes, Set.of(wave)) : causes;
     }
 
     /** For each message, before its changes are applied. Returns false if they must not be, since the peer has to start over. */
@@ -288,7 +296,8 @@ public final class Recovery {
     }
 
     private Phase replaySome() {
-        List<Change> changes = log.next((id, answer) -> requests.restore(id, answer, delivery.wallMs()));
+        List<Change> changes =
+                log.next((id, answer) -> requests.restore(id, answer, delivery.wallMs()), worker::restoreHistory);
         changes.forEach(openWaves::note);
         worker.replay(changes);
         return log.isDone() ? Phase.GATHERING : Phase.REPLAYING;
@@ -299,6 +308,7 @@ public final class Recovery {
     }
 
     private Phase speakSome() {
+        hasSpokenEarly |= !delivery.links.stream().allMatch(supplies::hasAllFrom);
         List<Rel> tables = layers.plan().rels;
         for (; speakingTable < tables.size(); speakingTable++) {
             Rel table = tables.get(speakingTable);

@@ -16,6 +16,7 @@ public final class Wipe {
             Space.LOG,
             Space.REQUEST,
             Space.SIGNATURE,
+            Space.KEPT_CHANGE,
             Space.ID_BLOCK,
             Space.DEPOSIT,
             Space.LOSS,

@@ -41,7 +41,9 @@ final class Archive {
         int from = 0;
         for (int end = 1; end < events.size() && events.size() - from > segment + segment / 2; end++) {
             Event last = events.get(end - 1);
-            if (!last.stands() || (keepsPending ? hiding.isPending(last.born) : hiding.isPreviewed(last.born))) {
+            if (!last.stands()
+                    || hiding.alters(last)
+                    || (keepsPending ? hiding.isPending(last.born) : hiding.isPreviewed(last.born))) {
                 break;
             } else if (end - from >= segment && !events.get(end).tau.equals(last.tau)) {
                 batch.put(key(row, row.segments), row.write(from, end));

@@ -188,6 +188,12 @@ public final class Change {
         return this;
     }
 
+    /** What it comes to if these matches of a counted claim take the place of the other's. */
+    public Change replacing(Change old) {
+        return new Change(head, Arrays.asList(key), row, tau, source, State.CHANGE, old.body.changeTo(body), 1)
+                .causedBy(edit);
+    }
+
     public Change counted(int other) {
         Change change = new Change(head, Arrays.asList(key), row, tau, source, kind, body, other);
         change.start = start;

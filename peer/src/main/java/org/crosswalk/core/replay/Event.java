@@ -54,6 +54,14 @@ public final class Event {
         return !anti && died == 0;
     }
 
+    /** A copy for readers, which is in no row. */
+    public Event saying(Claim other) {
+        Event copy = new Event(tau, txn, source, kind, other, counted);
+        copy.born = born;
+        copy.died = died;
+        return copy;
+    }
+
     public State appliedTo(State state, Rel rel) {
         return state.next(rel, tau, source, kind, body);
     }

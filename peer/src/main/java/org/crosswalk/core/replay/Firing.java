@@ -30,13 +30,17 @@ public final class Firing {
     static final long ALL_TABLES = -1;
 
     private static final int LEAST_PAGE = 17;
+    private static final int MOST_RUN_BY_OTHERS = 10_000;
 
     private final Replay replay;
     private final Side side;
     private final boolean followsLull;
     private final LinkedHashMap<Key, Cause> speakers = new LinkedHashMap<>();
     private final LinkedHashMap<Long, Cause> slots = new LinkedHashMap<>();
-    /** So many of the first slots are of rows that have ended. They are run first, or a relay would join new rows with ones that are to go. */
+    /** The tau from which other firings have run its speakers since it was woken. Forgetting one only costs work. */
+    private final Map<Key, Tau> runByOthers = new HashMap<>();
+
+    /** So many of the first slots are of rows that have ended or changed. They are run first, or a relay would join new rows with ones that are to go. */
     private int ending;
     /** The last reader of the first slot that has been run. */
     private @Nullable Key lastDone;
@@ -82,6 +86,26 @@ public final class Firing {
                 .endOfHop();
     }
 
+    /** From which tau it has yet to run a speaker, by name or for what that has just read. */
+    private Tau dueFrom(Key speaker, List<Long> read) {
+        Tau due = speakers.get(speaker) instanceof Cause named ? named.from : Tau.NEVER;
+        for (Long slot : read) {
+            due = slots.get(slot) instanceof Cause cause ? Tau.min(due, cause.from) : due;
+        }
+        return wasRunByOthers(speaker, due) ? Tau.NEVER : due;
+    }
+
+    private boolean wasRunByOthers(Key speaker, Tau from) {
+        return runByOthers.get(speaker) instanceof Tau theirs && theirs.isAtMost(from);
+    }
+
+    /** A run goes on to the present, and so serves all that wait for that speaker. Else each would cost more the longer it had waited. */
+    private void noteRun(Key speaker, List<Long> read, Tau from) {
+        if (runByOthers.size() < MOST_RUN_BY_OTHERS && !dueFrom(speaker, read).equals(Tau.NEVER)) {
+            runByOthers.merge(speaker, from, Tau::min);
+        }
+    }
+
     /** Drops the speakers that another will run from the same tau. */
     public void leaveTo(Firing other) {
         speakers.entrySet()
@@ -91,6 +115,7 @@ public final class Firing {
 
     /** Takes on another's work. Its stored record is then out of date. */
     public void absorb(Firing other) {
+        runByOthers.clear();
         ending = slots.isEmpty() ? other.ending : ending;
         if (!slots.isEmpty() && other.slots.containsKey(slots.firstEntry().getKey())) {
             lastDone = null;
@@ -101,7 +126,12 @@ public final class Firing {
 
     /** Takes about so many steps. It sends nothing that is said beyond the bounds. */
     public Slice run(int steps, Bounds bounds) {
-        Run run = new Run(bounds);
+        return run(steps, bounds, List.of(), List.of());
+    }
+
+    /** The same beside unfinished ones. A speaker that the earlier of them have yet to come to is run from their tau, or it would date their news by this one's. */
+    public Slice run(int steps, Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
+        Run run = new Run(bounds, unfinished, earlier);
         long until = replay.steps + steps;
         while (replay.steps < until && ending > 0) {
             runReaders(run, until);
@@ -139,22 +169,25 @@ public final class Firing {
     private final class Run {
         final Slice slice = new Slice();
         private final Bounds bounds;
+        private final List<Firing> unfinished;
+        private final List<Firing> earlier;
         private final BiConsumer<Integer, Stamps> rests = this::restOn;
         /** The tau from which each speaker has been run. */
         private final Map<Key, Tau> done = new HashMap<>();
 
-        Run(Bounds bounds) {
+        Run(Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
             this.bounds = bounds;
+            this.unfinished = unfinished;
+            this.earlier = earlier;
         }
 
         /** Returns the other spellings of its key. */
         Set<Row> rerun(Key speaker, Cause cause) {
-            if (done.getOrDefault(speaker, Tau.NEVER).isAtMost(cause.from)) {
+            if (done.getOrDefault(speaker, Tau.NEVER).isAtMost(cause.from) || wasRunByOthers(speaker, cause.from)) {
                 return Set.of();
             }
             Row row = replay.rows.get(speaker);
-            Rerun rerun = new Rerun(replay, row, side, rests);
-            rerun.run(cause.from, horizon(row), isWary(row));
+            Rerun rerun = runFrom(row, cause.from);
             int rewritten = rerun.store((peer, change) -> send(row, peer, change.causedBy(cause.edit)));
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
@@ -163,6 +196,26 @@ public final class Firing {
                 done.put(speaker, cause.from);
             }
             return rerun.siblings();
+        }
+
+        private Rerun runFrom(Row speaker, Tau from) {
+            Rerun rerun = new Rerun(replay, speaker, side, rests);
+            rerun.run(from, horizon(speaker), isWary(speaker));
+            if (unfinished.isEmpty()) {
+                return rerun;
+            }
+            List<Long> read = rerun.slots().toList();
+            Tau due = from;
+            for (Firing other : rerun.hasSpokenBefore() ? earlier : List.<Firing>of()) {
+                due = Tau.min(due, other.dueFrom(speaker.id, read));
+            }
+            if (due.isBefore(from)) {
+                return runFrom(speaker, due);
+            }
+            if (rerun.leavesNothing()) {
+                unfinished.forEach(other -> other.noteRun(speaker.id, read, from));
+            }
+            return rerun;
         }
 
         /** A recursion sends its losses first, whatever their tau. So it waits for a lull, and not for the horizon. */

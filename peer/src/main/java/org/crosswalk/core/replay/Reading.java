@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -65,6 +66,10 @@ final class Reading {
     /** The other spellings of its key that it has met. */
     Set<Row> siblings() {
         return siblings;
+    }
+
+    Stream<Long> slots() {
+        return reads.stream().map(Read::slot);
     }
 
     /** Lists the speaker as a reader of all that it has read. Mostly that is the same as the last time. */

@@ -115,7 +115,7 @@ public final class Replay {
     public Firing apply(List<Change> arrived, Supplier<Filing> filings) {
         began = serial;
         touched.clear();
-        Set<Long> ended = new LinkedHashSet<>();
+        Set<Long> first = new LinkedHashSet<>();
         Firing remote = new Firing(this, Side.REMOTE);
         TreeMap<Tau, List<Change>> waiting = new TreeMap<>();
         for (List<Change> changes = screen.pass(arrived); !changes.isEmpty(); changes = screen.pass(changes)) {
@@ -129,14 +129,14 @@ public final class Replay {
                 inputs.put(row, change, filing);
             }
             Firing local = new Firing(this, Side.LOCAL);
-            round.forEach((row, edit) -> wake(row, edit, local, remote, ended));
+            round.forEach((row, edit) -> wake(row, edit, local, remote, first));
             screen.applied(changes);
             Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
             changes = said.changes().getOrDefault(plan.self, List.of());
             changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;
             filing.restsOn(said.rests(plan.self));
         }
-        remote.beginWith(ended);
+        remote.beginWith(first);
         return remote;
     }
 
@@ -178,7 +178,7 @@ public final class Replay {
     }
 
     /** Lists a changed item in the indexes, and wakes its own speakers and all that have read it. */
-    private void wake(Row row, int edit, Firing local, Firing remote, Set<Long> ended) {
+    private void wake(Row row, int edit, Firing local, Firing remote, Set<Long> first) {
         Row.Review review = row.review();
         steps += review.has().size();
         rows.indexes.add(row, review.had(), review.has());
@@ -200,8 +200,8 @@ public final class Replay {
         for (long slot : slots(row, states)) {
             readers.wake(slot, speaker -> local.wake(speaker, from, edit), listed -> {
                 remote.wakeReaders(listed, from, edit, review.concerned());
-                if (row.state().live(row.rel) == null) {
-                    ended.add(listed);
+                if (row.state().live(row.rel) == null || review.had().getFirst().live(row.rel) != null) {
+                    first.add(listed);
                 }
             });
         }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.Stamps;
@@ -62,6 +63,23 @@ final class Rerun {
     /** The tau from which it has therefore held new supports back, and must be run again. */
     Tau putOffFrom() {
         return putOffFrom;
+    }
+
+    /** Whether it has come to the present, with nothing put off and no other spelling of its key to run. */
+    boolean leavesNothing() {
+        return stoppedAt.equals(Tau.NEVER)
+                && putOffFrom.equals(Tau.NEVER)
+                && siblings().isEmpty();
+    }
+
+    /** Whether it had said something before its first step. */
+    boolean hasSpokenBefore() {
+        return kept > 0 && old.get(kept - 1).tau().isSome();
+    }
+
+    /** Those that it has read. */
+    Stream<Long> slots() {
+        return reading.slots();
     }
 
     Set<Row> siblings() {

@@ -3,9 +3,11 @@ package org.crosswalk.core.replay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
@@ -32,6 +34,11 @@ public final class Rows {
         }
 
         boolean shows(Event event);
+
+        /** Whether what readers see of it may depend on other rows. */
+        default boolean alters(Event event) {
+            return false;
+        }
     }
 
     /** A page of wide rows ends early, so only an empty one is the last. */
@@ -94,6 +101,15 @@ public final class Rows {
         Encoder prefix = Space.NEED.key().tau(txn);
         batch.forEach(prefix, (key, _) -> all.add(get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))));
         return all;
+    }
+
+    /** The item of which a support is one of the {@link Rel#copies}. */
+    public Optional<Row> originalOf(Row row, Event support) {
+        List<Home> homes = support.body.homes();
+        return plan.tables.stream()
+                .filter(rel -> !homes.isEmpty() && rel.id == homes.getLast().table() && rel.copies.get(row.rel.id))
+                .findFirst()
+                .map(rel -> get(rel, plan.open(homes.getLast().key())));
     }
 
     /** What the keys of all items with these values begin with. */

@@ -1,5 +1,7 @@
 package org.crosswalk.core.request;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -18,6 +20,7 @@ import org.crosswalk.model.value.Value;
  * Until then a restored peer cannot know them all, so it takes its blocks from the other half of the range.
  *
  * <p>Two copies of one store that know nothing of each other have only chance to keep them apart, so each start begins at a random block.
+ * Two copies of a running machine have drawn the same. So the place also moves on by a block for each minute of the time of day.
  */
 public final class IdBlocks {
     /** The authority gives out the ranges from this one up to {@link #FIRST_BY_NAME}. */
@@ -36,6 +39,7 @@ public final class IdBlocks {
     private final int sharers;
     private final long first;
     private long place;
+    private volatile long minute;
 
     /**
      * @param peers the names of all the network's peers
@@ -52,6 +56,18 @@ public final class IdBlocks {
         sharers = sharing.size();
         first = range * BLOCKS + (isRestored ? HALF : 0) + sharing.indexOf(self);
         place = nonce;
+    }
+
+    /** On the engine's thread. */
+    public void noteTime(long wallMs) {
+        long now = MILLISECONDS.toMinutes(wallMs);
+        if (now > minute) {
+            minute = now;
+        }
+    }
+
+    long minute() {
+        return minute;
     }
 
     /** Lists the block of a value that an earlier state of this peer has entered, if that is an id of its range. */
@@ -73,7 +89,7 @@ public final class IdBlocks {
     /** No lock is held over a read of the store: large work may pause there, until the thread that wants the lock resumes it. */
     private synchronized long next() {
         place = Math.floorMod(place + 1, HALF / sharers);
-        return first + place * sharers;
+        return first + (place + minute) % (HALF / sharers) * sharers;
     }
 
     static void noteUsed(long block, Batch batch) {

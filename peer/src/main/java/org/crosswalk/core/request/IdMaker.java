@@ -19,6 +19,7 @@ public final class IdMaker {
     private final long nonce;
     private long draws;
     private long block;
+    private long lastMinute;
     private int usedOfBlock = IdBlocks.IDS_PER_BLOCK;
 
     /**
@@ -49,10 +50,12 @@ public final class IdMaker {
     }
 
     private Value nextInteger(Batch batch) {
-        if (usedOfBlock == IdBlocks.IDS_PER_BLOCK) {
+        // During a pause the machine may have been copied.
+        if (usedOfBlock == IdBlocks.IDS_PER_BLOCK || blocks.minute() > lastMinute + 1) {
             block = blocks.take(batch);
             usedOfBlock = 0;
         }
+        lastMinute = blocks.minute();
         // The transaction that began the block may have been taken back.
         IdBlocks.noteUsed(block, batch);
         return new Value.Int(block * IdBlocks.IDS_PER_BLOCK + usedOfBlock++);

@@ -57,6 +57,10 @@ public sealed interface Intake {
             return filler.generated();
         }
 
+        public Edit.Terms terms() {
+            return Edit.Terms.in(edits);
+        }
+
         public Signature signature() {
             return Signatures.in(edits);
         }

@@ -37,7 +37,7 @@ final class RequestFingerprint {
                 cells(table, out.octet('u').text(table.name()).values(fitted(table, key)), cells);
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 out.octet(isOnlyExpected ? 'o' : 'd').text(table.name()).values(fitted(table, key));
-            case Edit.Expect(var table, var key, var cells, var orMerge) ->
+            case Edit.Expect(var table, var key, var cells, var orMerge, var _) ->
                 cells == null
                         ? out.octet(orMerge ? 'b' : 'a').text(table.name()).values(fitted(table, key))
                         : cells(
@@ -51,7 +51,7 @@ final class RequestFingerprint {
                         .text(transaction)
                         .text(table == null ? "" : table.name())
                         .values(table == null ? key : fitted(table, key));
-            case Edit.Reason _, Edit.Arrival _, Edit.Author _ -> out;
+            case Edit.Reason _, Edit.Terms _, Edit.Arrival _, Edit.Author _ -> out;
         };
     }
 

@@ -59,6 +59,11 @@ public final class Signatures {
         }
     }
 
+    /** For an entry that has neither memo nor signature, but something after them. */
+    public static Encoder appendNone(Encoder entry) {
+        return write(Signature.NONE, entry.text("").bytes(Batch.NOTHING));
+    }
+
     public static Signature read(Decoder in) {
         return new Signature(Strings.emptyToNull(in.text()), Strings.emptyToNull(in.text()));
     }

@@ -3,10 +3,10 @@ package org.crosswalk.core.storage;
 /** The numbers of the released formats of data folders, backups and frames. */
 public final class Format {
     /** What this release writes. It talks to no peer that writes another. */
-    public static final int CURRENT = 11;
+    public static final int CURRENT = 12;
 
     /** How many changes of records there have been since {@link #EARLIEST_IN_PLACE}. A new store needs none of them. */
-    public static final int MIGRATIONS = 0;
+    public static final int MIGRATIONS = 1;
 
     /** A store of this format or a later one is migrated in place, and its peer goes on where it stopped. */
     public static final int EARLIEST_IN_PLACE = 10;

@@ -34,7 +34,7 @@ public record Traced(
         Holds holds,
         BooleanSupplier hasJobs) {
     Tau stampOf(TransactionId id) {
-        return Tau.stamp(id.clock(), plan.peer(id.origin()));
+        return Tau.stamp(id.clock(), plan.latest().numbers.peer(id.origin()));
     }
 
     /** As the list of holds has it, or null. */

@@ -33,7 +33,7 @@ final class Way {
         this.origin = origin;
         end = rel.id;
         tables = route.tables().boxed().collect(Collectors.toSet());
-        plan.atlas.numbers.versions().stream()
+        plan.latest().numbers.versionsAround(route.tables()).stream()
                 .filter(version -> version.fate() != Fate.DROPPED)
                 .forEach(version -> addHops(plan, version.mapping(), route));
         hops.sort(Comparator.comparing((Hop hop) -> !tables.contains(hop.from)).thenComparingLong(hop -> -hop.columns));
@@ -53,14 +53,14 @@ final class Way {
 
     private void addHops(Plan plan, Mapping mapping, Route route) {
         for (Mapping.Atom head : mapping.head()) {
-            int to = plan.id(mapping.target(), head.table());
+            int to = plan.latest().id(mapping.target(), head.table());
             if (tables.contains(to)) {
                 long columns = head.terms().stream()
                         .filter(term -> route.visited(Route.place(to, term.column()), true))
                         .count();
                 mapping.body()
-                        .forEach(atom ->
-                                hops.add(new Hop(mapping, plan.id(mapping.source(), atom.table()), to, columns)));
+                        .forEach(atom -> hops.add(
+                                new Hop(mapping, plan.latest().id(mapping.source(), atom.table()), to, columns)));
             }
         }
     }

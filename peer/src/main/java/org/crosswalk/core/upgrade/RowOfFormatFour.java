@@ -86,11 +86,11 @@ final class RowOfFormatFour {
         OldStamp born = time();
         in.octet();
         Set<Long> witness = witness();
-        int mapping = repeated(routes, () -> in.list(this::id)).stream().reduce(0, (_, next) -> next);
+        List<Integer> route = repeated(routes, () -> in.list(this::id));
         skipGate();
         long clock = Math.max(entry.source.clock(), born.clock());
         return new Advert(
-                new Fact(entry.column, entry.value, entry.kind, entry.source, clock, mapping, true), born, witness);
+                new Fact(entry.column, entry.value, entry.kind, entry.source, clock, route, true), born, witness);
     }
 
     private Entry entry() {

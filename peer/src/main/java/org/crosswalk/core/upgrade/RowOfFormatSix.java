@@ -65,7 +65,7 @@ final class RowOfFormatSix {
     private long[] own = {};
     private long token;
     private long echo;
-    private int mapping;
+    private List<Integer> route = List.of();
     private boolean isOfParent;
 
     private RowOfFormatSix(byte[] record) {
@@ -117,7 +117,7 @@ final class RowOfFormatSix {
         skipIf(has & AGES, this::ages);
         readWitness(has);
         if ((has & ROUTE) != 0) {
-            mapping = in.list(in::fixed32).stream().reduce(0, (_, next) -> next);
+            route = in.list(in::fixed32);
         }
         isOfParent = (has & PARENT) != 0 ? !keyOfRow().isEmpty() : isOfParent;
         skipIf(has & STATE, () -> List.of(in.integer(), in.fixed32(), in.integer()));
@@ -127,7 +127,7 @@ final class RowOfFormatSix {
         skipIf(has & INSERTED, this::stamp);
         skipIf(has & LIVES, () -> in.list(this::stamp));
         return new Derivation(
-                new Fact(column, value, kind(), source, Math.max(source.clock(), born), mapping, true),
+                new Fact(column, value, kind(), source, Math.max(source.clock(), born), route, true),
                 Longs.concat(shared, own, new long[] {token}),
                 spelling);
     }

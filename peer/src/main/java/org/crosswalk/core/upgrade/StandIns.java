@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.Picture;
 import org.crosswalk.core.picture.RowEdit;
@@ -23,60 +25,100 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds in the old rows what each neighbour had entered, as edits with its stamps. They count as what that neighbour's earlier life has
- * said, if the repair does without it. So its own repair takes them back, and brings the originals.
- *
- * <p>What it has only passed on gets none. A stand-in has no route, so its echo could replace the value that it came from.
+ * Finds in the old rows what each neighbour had given, as edits with their authors' stamps. They count as what that neighbour's earlier life
+ * has said, if the repair does without it. So its own repair takes them back, and brings the originals.
  */
 final class StandIns {
     private final Picture picture;
+    private final String self;
     private final List<String> laptops;
-    // By old ids: the peers, and the source of each mapping to this one.
+
+    // By old ids.
     private final Map<Integer, String> peers;
-    private final Map<Integer, String> senders = new HashMap<>();
+    private final Map<Integer, Mapping> mappings = new HashMap<>();
 
     StandIns(Plan plan, Picture picture) {
         this.picture = picture;
+        self = plan.peers.get(plan.self);
         laptops = Picture.laptopsOf(plan);
         peers = Maps.uniqueIndex(plan.peers, OldIds::ofPeer);
-        for (Mapping mapping : plan.network.editions().getFirst().mappings()) {
-            if (plan.peer(mapping.target()) == plan.self && plan.peer(mapping.source()) != plan.self) {
-                senders.put(OldIds.ofMapping(mapping), mapping.source());
-            }
-        }
+        plan.network
+                .editions()
+                .getFirst()
+                .mappings()
+                .forEach(mapping -> mappings.put(OldIds.ofMapping(mapping), mapping));
     }
 
     void add(Table table, List<Value> key, StoredRow row) {
-        List<Fact> given = row.facts().stream().filter(this::isFromItsAuthor).toList();
-        given.stream()
-                .collect(Collectors.groupingBy(fact -> date(fact, given), LinkedHashMap::new, Collectors.toList()))
-                .forEach((stamp, facts) -> edits(table, key, row, stamp, facts).forEach(edit -> add(stamp, edit)));
+        Map<String, List<Fact>> byGiver = new TreeMap<>();
+        for (Fact fact : row.facts()) {
+            if (giver(fact) instanceof String giver && !isEcho(fact, table)) {
+                byGiver.computeIfAbsent(giver, _ -> new ArrayList<>()).add(fact);
+            }
+        }
+        byGiver.values()
+                .forEach(given -> given.stream()
+                        .collect(Collectors.groupingBy(
+                                fact -> date(fact, given), LinkedHashMap::new, Collectors.toList()))
+                        .forEach((stamp, facts) -> edits(table, key, row, stamp, facts)
+                                .forEach(edit -> add(facts.getFirst(), stamp, edit))));
     }
 
     void addFill(Value placeholder, Fact fill) {
-        if (isFromItsAuthor(fill) && picture.isFilledIn(placeholder, fill.value())) {
-            long seenClock = fill.source().clock() - 2;
+        if (giver(fill) != null && picture.isFilledIn(placeholder, fill.value())) {
+            long clock = fill.source().clock();
             add(
+                    fill,
                     fill.source(),
-                    new RowEdit(RowEdit.Kind.FILL, "", List.of(placeholder), Map.of(0, fill.value()), seenClock));
+                    new RowEdit(RowEdit.Kind.FILL, "", List.of(placeholder), Map.of(0, fill.value()), clock - 2));
         }
     }
 
-    private void add(OldStamp stamp, RowEdit edit) {
-        picture.standIns().add(requireNonNull(peers.get(stamp.origin())), stamp.clock(), edit);
+    private void add(Fact fact, OldStamp stamp, RowEdit edit) {
+        String giver = requireNonNull(giver(fact));
+        String author = requireNonNull(peers.get(stamp.origin()));
+        if (author.equals(giver)) {
+            picture.standIns().add(giver, stamp.clock(), edit);
+        } else {
+            picture.standIns()
+                    .addPassedOn(
+                            giver,
+                            stamp.clock(),
+                            edit,
+                            author,
+                            route(fact)
+                                    .dropWhile(mapping -> !mapping.source().equals(author))
+                                    .toList());
+        }
     }
 
-    private boolean isFromItsAuthor(Fact fact) {
-        return fact.source().clock() > 1
-                && peers.get(fact.source().origin()) instanceof String author
-                && (laptops.contains(author) || author.equals(senders.get(fact.mapping())));
+    /** The neighbour that it stands in for, or null. All that a laptop has entered is that laptop's, however it came. */
+    private @Nullable String giver(Fact fact) {
+        if (fact.source().clock() <= 1 || !(peers.get(fact.source().origin()) instanceof String author)) {
+            return null;
+        } else if (laptops.contains(author)) {
+            return author;
+        }
+        Mapping last = fact.route().isEmpty() ? null : mappings.get(fact.route().getLast());
+        return last == null || last.source().equals(self) || laptops.contains(last.source()) ? null : last.source();
+    }
+
+    private boolean isEcho(Fact fact, Table table) {
+        return self.equals(peers.get(fact.source().origin()))
+                && route(fact)
+                        .filter(mapping -> mapping.source().equals(self))
+                        .flatMap(mapping -> mapping.body().stream())
+                        .anyMatch(atom -> atom.table().name().equals(table.name()));
+    }
+
+    private Stream<Mapping> route(Fact fact) {
+        return fact.route().stream().map(mappings::get).filter(Objects::nonNull);
     }
 
     /** A joined value may be older than its row, and then comes with that. A row that was deleted here is as old as what brought it back. */
     private static OldStamp date(Fact fact, List<Fact> given) {
         Fact first = given.stream()
-                .filter(other -> other.isInsert()
-                        && other.source().origin() == fact.source().origin())
+                .filter(Fact::isInsert)
                 .min(Comparator.comparingLong(Fact::clock))
                 .orElse(null);
         if (first == null || fact.kind() != Kind.VALUE) {
@@ -86,9 +128,15 @@ final class StandIns {
                 .anyMatch(other -> other.column() == OldEntry.EXISTS
                         && !other.isLiving()
                         && other.source().equals(first.source()));
-        long since = hasReturned ? first.clock() : first.source().clock();
-        return new OldStamp(
-                Math.max(since, fact.source().clock()), fact.source().origin());
+        // A correction that changes a join derives its row anew as well, and must come after that row.
+        boolean isCorrected = given.stream()
+                .anyMatch(other ->
+                        other.kind() == Kind.CORRECTION && other.source().clock() == first.clock());
+        long since =
+                hasReturned && !isCorrected ? first.clock() : first.source().clock();
+        return since > fact.source().clock()
+                ? new OldStamp(since, first.source().origin())
+                : fact.source();
     }
 
     /** What has lost is left out, so the rest may replace all that came before it. */
@@ -102,7 +150,9 @@ final class StandIns {
             if (fact.column() != OldEntry.EXISTS && !table.key().contains(fact.column()) && fact.kind() != Kind.OTHER) {
                 Value value = fact.kind() == Kind.ERASURE ? Value.NULL : fact.value();
                 if (isInsert || (fact.isLiving() && counts(fact, value, shown))) {
-                    cells.putIfAbsent(fact.column(), isInsert && shown != null ? shown.get(fact.column()) : value);
+                    cells.putIfAbsent(
+                            fact.column(),
+                            isInsert && shown != null && !isReplaced(fact, row) ? shown.get(fact.column()) : value);
                 }
             }
         }
@@ -123,6 +173,15 @@ final class StandIns {
             edits.add(new RowEdit(RowEdit.Kind.DELETE, table.name(), key, Map.of(), seenClock));
         }
         return edits;
+    }
+
+    /** A later value must be news when it comes, or it would not travel on. */
+    private static boolean isReplaced(Fact fact, StoredRow row) {
+        return row.facts().stream()
+                .anyMatch(other -> other.column() == fact.column()
+                        && other.isLiving()
+                        && other.kind() == Kind.CORRECTION
+                        && counts(other, other.value(), row.shown()));
     }
 
     /** A correction of a row that has left may still count at that row's origin. */

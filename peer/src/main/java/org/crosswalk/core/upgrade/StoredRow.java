@@ -34,11 +34,12 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
      *
      * @param source the transaction that entered it
      * @param clock of the last transaction that it needed
-     * @param mapping the old id of the last mapping that it came through, or 0
+     * @param route the old ids of the mappings that it came through
      */
-    record Fact(int column, Value value, Kind kind, OldStamp source, long clock, int mapping, boolean isLiving) {
+    record Fact(
+            int column, Value value, Kind kind, OldStamp source, long clock, List<Integer> route, boolean isLiving) {
         Fact ended() {
-            return new Fact(column, value, kind, source, clock, mapping, false);
+            return new Fact(column, value, kind, source, clock, route, false);
         }
 
         boolean isInsert() {
@@ -52,7 +53,8 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
                 .map(values -> new PictureRow(
                         values,
                         facts.stream()
-                                .anyMatch(fact -> fact.isInsert() && fact.mapping == 0 && fact.source.origin() == self),
+                                .anyMatch(fact ->
+                                        fact.isInsert() && fact.route.isEmpty() && fact.source.origin() == self),
                         facts.stream().mapToLong(Fact::clock).max().orElse(0),
                         facts.stream()
                                 .filter(fact ->

@@ -41,20 +41,23 @@ public final class EditJson {
                 }
                 writeKey(out, table, key);
             }
-            case Edit.Expect(var table, var key, var cells, var orMerge) -> {
+            case Edit.Expect(var table, var key, var cells, var orMerge, var recognisedBy) -> {
                 out.writeStringField("table", table.name());
                 out.writeStringField("op", "expect");
                 if (orMerge) {
                     out.writeBooleanField("or_merge", true);
                 }
                 writeKey(out, table, key);
+                if (recognisedBy != null) {
+                    ValueJson.writeCells(out, "recognised_by", table, recognisedBy);
+                }
                 if (cells == null) {
                     out.writeNullField("row");
                 } else {
                     ValueJson.writeCells(out, "row", table, cells);
                 }
             }
-            case Edit.Reason _ -> throw new IllegalArgumentException("a reason stands beside the edits");
+            case Edit.Reason _, Edit.Terms _ -> throw new IllegalArgumentException("that stands beside the edits");
             case Edit.Author _ -> throw new IllegalArgumentException("only a peer tells whose a request is");
             case Edit.Arrival _ -> throw new IllegalArgumentException("only a peer tells when a request arrived");
             case Edit.Undo(var transaction, var table, var key) -> {

@@ -267,7 +267,8 @@ public final class PeerClient {
             throw new ApiException(
                     response.statusCode(),
                     error.path("code").asText(),
-                    error.path("message").asText());
+                    error.path("message").asText(),
+                    error.path("edits").valueStream().map(JsonNode::asInt).toList());
         }
         return response;
     }

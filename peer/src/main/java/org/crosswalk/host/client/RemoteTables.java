@@ -159,8 +159,19 @@ public record RemoteTables(
     /** The body of a transaction with this id. */
     public static void write(JsonGenerator out, String id, @Nullable String reason, List<Edit> edits)
             throws IOException {
+        write(out, id, reason, Edit.Terms.USUAL, edits);
+    }
+
+    public static void write(JsonGenerator out, String id, @Nullable String reason, Edit.Terms terms, List<Edit> edits)
+            throws IOException {
         out.writeStartObject();
         out.writeStringField("id", id);
+        if (terms.orHold()) {
+            out.writeBooleanField("or_hold", true);
+        }
+        if (terms.more() instanceof Boolean more) {
+            out.writeBooleanField("more", more);
+        }
         if (reason != null) {
             out.writeStringField("reason", reason);
         }

@@ -92,6 +92,8 @@ final class DumpedTable {
             add(action);
         } else if (action.takeAny("ALTER COLUMN", "ALTER")) {
             alterColumn(column(action), action);
+        } else if (action.startsAny("RENAME", "DROP COLUMN")) {
+            throw needsPlainName(action);
         } else if (action.starts("ENABLE ROW LEVEL SECURITY")) {
             rules.leaveOut(action, "PostgreSQL's roles count for nothing here");
         } else if (!action.startsAny("REPLICA IDENTITY", "CLUSTER ON", "ENABLE", "DISABLE", "FORCE ROW", "SET (")) {
@@ -106,9 +108,18 @@ final class DumpedTable {
             column.notNull = true;
         } else if (action.take("ADD GENERATED")) {
             generated(column, action);
+        } else if (action.startsAny("TYPE", "SET DATA TYPE")) {
+            throw needsPlainName(action);
         } else if (!action.startsAny("SET STATISTICS", "SET STORAGE", "SET COMPRESSION", "SET (")) {
             throw action.unexpected();
         }
+    }
+
+    private Mistake needsPlainName(Clause action) {
+        return new Mistake(
+                action.line(),
+                "unexpected '%s'; to widen, rename or drop, leave out '%s.' and call the table as mappings do"
+                        .formatted(action, name.schema()));
     }
 
     private Column column(Clause clause) {

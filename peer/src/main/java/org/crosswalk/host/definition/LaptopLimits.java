@@ -1,16 +1,17 @@
 package org.crosswalk.host.definition;
 
 import com.google.common.collect.Streams;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
+import org.jspecify.annotations.Nullable;
 
 /** What must hold of the {@code may} in a laptop's peer.toml, so that its campus can enforce it. */
 final class LaptopLimits {
@@ -22,12 +23,7 @@ final class LaptopLimits {
         if (may == null) {
             return;
         }
-        Set<String> neighbours = network.mappings().stream()
-                .map(mapping -> List.of(mapping.source(), mapping.target()))
-                .filter(ends -> ends.contains(laptop.name()))
-                .flatMap(List::stream)
-                .filter(name -> !name.equals(laptop.name()))
-                .collect(Collectors.toSet());
+        Set<String> neighbours = network.neighbours(laptop.name());
         if (laptop.link() != null || neighbours.size() > 1) {
             throw new Mistake(1, "may is only for a laptop, which has no link address and one campus");
         }
@@ -67,6 +63,8 @@ final class LaptopLimits {
                 ? old == null && now == null
                 : old.entrySet().stream()
                         .allMatch(of -> of.getValue().stream()
+                                .filter(right -> !isOfDroppedColumns(
+                                        right, after.tables().get(of.getKey())))
                                 .allMatch(right -> now.getOrDefault(of.getKey(), List.of()).stream()
                                         .anyMatch(other -> includes(
                                                 other,
@@ -78,6 +76,11 @@ final class LaptopLimits {
                 : Optional.of(
                         "the rights of " + after.name()
                                 + " can only be added to; to set, narrow or end its limits, retire it with --keep-rows and add a new laptop");
+    }
+
+    /** One with a condition also limits the rows that refer to its table. */
+    private static boolean isOfDroppedColumns(Right right, @Nullable Table table) {
+        return table != null && right.isUnconditional() && Collections.disjoint(right.columns(), table.keptColumns());
     }
 
     private static boolean includes(Right wide, Right narrow, Table table) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A network's files on disk. Hidden files and folders, which editors and version control leave, are passed over. */
 record NetworkFolder(Path root) {
@@ -19,11 +20,12 @@ record NetworkFolder(Path root) {
         if (!Files.isDirectory(root.resolve(subfolder))) {
             return List.of();
         }
-        try (Stream<Path> paths = Files.walk(root.resolve(subfolder), FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(path -> !Files.isDirectory(path))
-                    .map(path -> root.relativize(path)
-                            .toString()
-                            .replace(root.getFileSystem().getSeparator(), "/"))
+        Path start = root.resolve(subfolder);
+        try (Stream<Path> paths = Files.find(
+                start, Integer.MAX_VALUE, (_, found) -> !found.isDirectory(), FileVisitOption.FOLLOW_LINKS)) {
+            return paths.map(path -> subfolder
+                            + path.toString().substring(start.toString().length()))
+                    .map(file -> file.replace(root.getFileSystem().getSeparator(), "/"))
                     .toList();
         } catch (IOException | UncheckedIOException e) {
             throw new Mistake(1, "the folder cannot be read: " + e);
@@ -51,13 +53,19 @@ record NetworkFolder(Path root) {
         }
     }
 
+    /** The peer in whose folder a file is, or null. */
+    static @Nullable String peerOf(String file) {
+        String[] parts = file.split("/", -1);
+        return parts.length > 2 && parts[0].equals("peers") ? parts[1] : null;
+    }
+
     static boolean isHidden(String file) {
         return file.contains("/.");
     }
 
     /** To pass such a file over would leave its rows unsent, or take back those that it had sent. */
     static boolean isMisnamedMappings(String file) {
-        return file.toLowerCase(Locale.ROOT).matches("mappings/.*\\.map\\.txt");
+        return file.startsWith("mappings/") && file.toLowerCase(Locale.ROOT).endsWith(".map.txt");
     }
 
     static boolean holdsMappings(String file) {

@@ -1,9 +1,9 @@
 package org.crosswalk.host.definition;
 
+import com.google.common.collect.Sets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,16 +27,18 @@ import org.crosswalk.model.network.Peer;
 public final class NetworkReader {
     private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_]*");
 
-    private final Set<String> files = new TreeSet<>();
+    private final Set<String> files;
     private final UnaryOperator<String> contents;
     private final Problems problems;
     private final Statements statements = new Statements();
     private final StatementParser parser;
+    private final StatementParser parserOfRights = new StatementParser(false);
     private final boolean isProposal;
+    private final Map<String, Schema> byText = new HashMap<>();
+    private final Interner shared = new Interner();
 
-    private NetworkReader(
-            Collection<String> files, UnaryOperator<String> contents, Problems problems, boolean isProposal) {
-        files.stream().filter(file -> !NetworkFolder.isHidden(file)).forEach(this.files::add);
+    NetworkReader(Set<String> files, UnaryOperator<String> contents, Problems problems, boolean isProposal) {
+        this.files = Sets.filter(files, file -> !NetworkFolder.isHidden(file));
         this.contents = contents;
         this.problems = problems;
         this.isProposal = isProposal;
@@ -69,7 +71,7 @@ public final class NetworkReader {
             problems.throwIfAny();
         }
         NetworkFolder disk = new NetworkFolder(folder);
-        List<String> files = new ArrayList<>();
+        Set<String> files = new TreeSet<>();
         for (String subfolder : List.of("peers", "mappings")) {
             problems.in(subfolder).attempt(() -> files.addAll(disk.list(subfolder)));
         }
@@ -88,7 +90,8 @@ public final class NetworkReader {
     /** The same, and tells what the peers leave out of their PostgreSQL schemas. */
     public static Network read(Map<String, String> filesByRelativePath, Consumer<Problem> omitted) {
         UnaryOperator<String> contents = file -> Objects.requireNonNull(filesByRelativePath.get(file));
-        return new NetworkReader(filesByRelativePath.keySet(), contents, new Problems(), false).network(omitted);
+        return new NetworkReader(new TreeSet<>(filesByRelativePath.keySet()), contents, new Problems(), false)
+                .network(omitted);
     }
 
     public static void requirePeerName(String name) {
@@ -99,16 +102,8 @@ public final class NetworkReader {
 
     private Network network(Consumer<Problem> omitted) {
         Map<String, Schema> schemas = schemas(peerNames());
-        SortedMap<String, Peer> peers = new TreeMap<>();
-        PeerReader reader = new PeerReader(schemas.keySet(), isProposal);
-        schemas.forEach((name, schema) -> {
-            String file = "peers/" + name + "/peer.toml";
-            withText(
-                    file,
-                    text -> reader.read(name, text, schema, problems.in(file))
-                            .ifPresent(peer -> peers.put(name, peer)));
-        });
-        List<Mapping> mappings = mappings(schemas);
+        SortedMap<String, Peer> peers = peers(schemas, schemas.keySet());
+        List<Mapping> mappings = mappings(schemas, files);
         problems.throwIfAny();
         Network network = new Network(Collections.unmodifiableSortedMap(peers), mappings);
         peers.forEach((name, peer) ->
@@ -116,6 +111,19 @@ public final class NetworkReader {
         problems.throwIfAny();
         problems.omissions().forEach(omitted);
         return network;
+    }
+
+    SortedMap<String, Peer> peers(Map<String, Schema> schemas, Set<String> names) {
+        SortedMap<String, Peer> peers = new TreeMap<>();
+        PeerReader reader = new PeerReader(schemas.keySet(), isProposal, statements, parserOfRights);
+        for (String name : names) {
+            String file = "peers/" + name + "/peer.toml";
+            withText(
+                    file,
+                    text -> reader.read(name, text, Objects.requireNonNull(schemas.get(name)), problems.in(file))
+                            .ifPresent(peer -> peers.put(name, peer)));
+        }
+        return peers;
     }
 
     private Set<String> peerNames() {
@@ -142,9 +150,8 @@ public final class NetworkReader {
     }
 
     /** Peers with the same text share one schema, unless it has mistakes, which each file reports for itself. */
-    private Map<String, Schema> schemas(Set<String> names) {
+    Map<String, Schema> schemas(Set<String> names) {
         Map<String, Schema> schemas = new TreeMap<>();
-        Map<String, Schema> byText = new HashMap<>();
         for (String name : names) {
             String file = "peers/" + name + "/schema.sql";
             schemas.put(name, Schema.MISSING);
@@ -161,19 +168,18 @@ public final class NetworkReader {
         return schemas;
     }
 
-    private List<Mapping> mappings(Map<String, Schema> schemas) {
+    List<Mapping> mappings(Map<String, Schema> schemas, Set<String> among) {
         List<Mapping> mappings = new ArrayList<>();
         Map<String, String> places = new HashMap<>();
-        Interner shared = new Interner();
         for (String file :
-                files.stream().filter(NetworkFolder::isMisnamedMappings).toList()) {
+                among.stream().filter(NetworkFolder::isMisnamedMappings).toList()) {
             problems.in(file)
                     .add(new Mistake(
                             1,
                             "an editor seems to have added .txt; end the name in .map to use the"
                                     + " file, or in anything else to leave it out"));
         }
-        for (String file : files.stream().filter(NetworkFolder::holdsMappings).toList()) {
+        for (String file : among.stream().filter(NetworkFolder::holdsMappings).toList()) {
             Problems here = problems.in(file);
             withText(
                     file,

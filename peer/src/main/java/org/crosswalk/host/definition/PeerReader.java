@@ -27,9 +27,13 @@ final class PeerReader {
 
     private final Set<String> peers;
     private final boolean isProposal;
+    private final Statements statements;
+    private final StatementParser parser;
     private final Map<Peer.Address, String> taken = new HashMap<>();
 
-    PeerReader(Set<String> peers, boolean isProposal) {
+    PeerReader(Set<String> peers, boolean isProposal, Statements statements, StatementParser parser) {
+        this.statements = statements;
+        this.parser = parser;
         this.isProposal = isProposal;
         this.peers = peers;
     }
@@ -61,11 +65,11 @@ final class PeerReader {
                         new Trust(trust.general(), trust.tables(), trust.strictOrder(), may)));
     }
 
-    private static Map<String, List<Right>> rights(String name, Schema schema, TomlSection file) {
+    private Map<String, List<Right>> rights(String name, Schema schema, TomlSection file) {
         Map<String, List<Right>> may = new TreeMap<>();
         file.withEach("may", "a list of rights, such as [\"write exam(grade)\"]", text -> {
             try {
-                RightsReader.grants(text, name, schema.tables())
+                RightsReader.grants(text, RightsReader.parse(text, statements, parser), name, schema.tables())
                         .forEach(grant -> may.computeIfAbsent(grant.table().name(), _ -> new ArrayList<>())
                                 .add(grant.right()));
             } catch (Mistake mistake) {

@@ -99,12 +99,17 @@ public final class RightsReader {
     }
 
     private static DefinitionParser.RightContext parse(String text) {
-        List<Token> tokens = new Statements().tokens(text, 1);
+        return parse(text, new Statements(), new StatementParser(false));
+    }
+
+    /** A lexer and a parser get much faster as they are used. */
+    static DefinitionParser.RightContext parse(String text, Statements statements, StatementParser parser) {
+        List<Token> tokens = statements.tokens(text, 1);
         if (tokens.isEmpty()
                 || !Set.of("read", "write").contains(tokens.getFirst().getText().toLowerCase(Locale.ROOT))) {
             throw new Mistake(1, "a right starts with read or write, as in: write exam(grade) where course = 'L101'");
         }
-        return new StatementParser(false).parse(tokens, DefinitionParser::right);
+        return parser.parse(tokens, DefinitionParser::right);
     }
 
     static String describe(String text, Mistake mistake) {
@@ -113,7 +118,10 @@ public final class RightsReader {
 
     /** A star stands for each table that the rest of the right fits. */
     static List<Grant> grants(String text, String peer, Map<String, Table> tables) {
-        DefinitionParser.RightContext tree = parse(text);
+        return grants(text, parse(text), peer, tables);
+    }
+
+    static List<Grant> grants(String text, DefinitionParser.RightContext tree, String peer, Map<String, Table> tables) {
         DefinitionParser.ExpressionContext where = tree.expression();
         String condition = where == null
                 ? null

@@ -5,45 +5,56 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Network;
 
 /** The texts of a definition, under paths such as {@code peers/north/schema.sql}. */
 public record Sources(SortedMap<String, String> files) {
+    private static final Pattern OF_A_PEER = Pattern.compile("peers/[^/]+/(schema\\.sql|peer\\.toml)");
+
     /** For a folder that {@link NetworkReader} has accepted. */
     public static Sources of(Path folder) {
         NetworkFolder disk = new NetworkFolder(folder);
+        return of(disk, visibleFiles(disk));
+    }
+
+    private static Sources of(NetworkFolder disk, List<String> visible) {
         SortedMap<String, String> files = new TreeMap<>();
-        visibleFiles(disk)
-                .filter(file ->
-                        NetworkFolder.holdsMappings(file) || file.matches("peers/[^/]+/(schema\\.sql|peer\\.toml)"))
+        visible.stream()
+                .filter(file -> NetworkFolder.holdsMappings(file)
+                        || OF_A_PEER.matcher(file).matches())
                 .forEach(file -> files.put(file, disk.read(file)));
         return new Sources(files);
     }
 
-    private static Stream<String> visibleFiles(NetworkFolder disk) {
+    private static List<String> visibleFiles(NetworkFolder disk) {
         return Stream.of("peers", "mappings")
                 .flatMap(part -> disk.list(part).stream())
-                .filter(file -> !NetworkFolder.isHidden(file));
+                .filter(file -> !NetworkFolder.isHidden(file))
+                .toList();
     }
 
-    /** Whether a folder has just these texts, and no other file that {@link NetworkReader} objects to. It parses nothing. */
-    public boolean areThoseOf(Path folder) {
+    /** Whether a folder has just the texts with this digest, and no other file that {@link NetworkReader} objects to. It parses nothing. */
+    public static boolean areIn(Path folder, String digest) {
         try {
-            return equals(of(folder))
-                    && visibleFiles(new NetworkFolder(folder))
-                            .noneMatch(file -> NetworkFolder.isMisnamedMappings(file) || isOfAnotherPeer(file));
+            NetworkFolder disk = new NetworkFolder(folder);
+            List<String> visible = visibleFiles(disk);
+            Sources found = of(disk, visible);
+            return found.digest().equals(digest)
+                    && visible.stream()
+                            .noneMatch(file -> NetworkFolder.isMisnamedMappings(file) || found.isOfAnotherPeer(file));
         } catch (Mistake _) {
             return false;
         }
     }
 
     private boolean isOfAnotherPeer(String file) {
-        String[] parts = file.split("/", -1);
-        return parts.length > 2 && parts[0].equals("peers") && !files.containsKey("peers/" + parts[1] + "/peer.toml");
+        return NetworkFolder.peerOf(file) instanceof String peer && !files.containsKey("peers/" + peer + "/peer.toml");
     }
 
     public Network read() {

@@ -56,6 +56,9 @@ final class Driver implements Receiver {
     /** How long the inputs that have come may wait. */
     private long inputsDueAtMs = Long.MAX_VALUE;
 
+    /** Frames wait until then, unless something else brings on a turn. */
+    private long tickEndsAtNs = System.nanoTime();
+
     private boolean hasFrames;
     private volatile boolean isInATurn;
     private volatile boolean isStopped;
@@ -149,7 +152,7 @@ final class Driver implements Receiver {
                         links.hangUp(neighbour, connection, "it sent a malformed frame");
                     }
                 },
-                0);
+                Math.max(0, NANOSECONDS.toMillis(tickEndsAtNs - System.nanoTime())));
     }
 
     @Override
@@ -205,8 +208,7 @@ final class Driver implements Receiver {
     private void takeTurn() {
         long startNs = System.nanoTime();
         List<Runnable> taken = inputs;
-        // A client that waits for each answer gains nothing by a tick, so only frames start one.
-        long tickNs = hasFrames ? tick.lengthNs(startNs) : 0;
+        tickEndsAtNs = hasFrames ? startNs + tick.lengthNs(startNs) : tickEndsAtNs;
         inputs = new ArrayList<>();
         inputsDueAtMs = Long.MAX_VALUE;
         hasFrames = false;
@@ -226,10 +228,11 @@ final class Driver implements Receiver {
         status = turn.status();
         carryOut(turn.ready());
         turn.answers().forEach(Runnable::run);
-        if (tickNs > 0 && turn.ready().wakeAtMs() > Clock.nowMs()) {
-            loop.restUntil(startNs + tickNs);
+        long nextAtMs = Math.min(inputsDueAtMs, turn.ready().wakeAtMs());
+        if (tickEndsAtNs - System.nanoTime() > 0 && nextAtMs > Clock.nowMs()) {
+            loop.restUntil(tickEndsAtNs);
         }
-        planTurn(Math.min(inputsDueAtMs, turn.ready().wakeAtMs()));
+        planTurn(nextAtMs);
     }
 
     private Turn work(List<Runnable> taken) {

@@ -58,6 +58,7 @@ public final class Keeper {
     private final Meters meters = new Meters();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private volatile Instance instance;
+    private volatile Network latest;
     private volatile @Nullable UnavailableException failure;
     private volatile boolean diskFull;
     private volatile Predicate<String> wasCommittedBeforeRestore = _ -> false;
@@ -74,6 +75,7 @@ public final class Keeper {
             Links links)
             throws IOException, InterruptedException {
         this.network = network;
+        this.latest = network;
         this.name = name;
         this.credentials = credentials;
         this.keyring = keyring;
@@ -83,6 +85,15 @@ public final class Keeper {
         lastVersion = new LastVersion(credentials);
         recentRequests = new RecentRequests(credentials.folder(), credentials.peerKey(), RecentRequests.USUAL_COUNT);
         this.instance = open(data.openStore());
+    }
+
+    /** See {@link Engine#knowOf}. */
+    public void knowOf(Network later) {
+        latest = later;
+        var _ = instance.read(engine -> {
+            engine.knowOf(later);
+            return true;
+        });
     }
 
     public Instance instance() {
@@ -251,13 +262,9 @@ public final class Keeper {
                     credentials.hasRunBefore(),
                     released,
                     new SecureRandom().nextLong());
-            opened = new Instance(
-                    network.peer(name),
-                    Engines.open(network, identity, store, Limits.USUAL, ThreadCoroutine::new),
-                    store,
-                    data.tables(),
-                    links,
-                    meters);
+            Engine engine = Engines.open(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
+            engine.knowOf(latest);
+            opened = new Instance(network.peer(name), engine, store, data.tables(), links, meters);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * when cores are scarce, and only then. The measure is how long the thread has queued for a core, against how long it ran.
  */
 final class Tick {
-    static final long LONGEST_NS = MILLISECONDS.toNanos(100);
+    static final long LONGEST_NS = MILLISECONDS.toNanos(200);
 
     /** The nanoseconds that the reading thread has run and queued. Only Linux has it; elsewhere there is no tick. */
     static final Path SCHEDULER = Path.of("/proc/thread-self/schedstat");
@@ -24,8 +24,10 @@ final class Tick {
 
     private static final double QUEUED_WHEN_FREE = 0.1;
 
-    /** With a third of the cores idle, threads already queue half as long as they run, and a transaction meets some 18 ticks. */
-    private static final double QUEUED_WHEN_CROWDED = 3;
+    private static final double QUEUED_WHEN_CROWDED = 3.3;
+
+    /** It grows slowly at first: with a third of the cores idle, threads already queue half as long as they run, and a transaction meets some 18 ticks. */
+    private static final double STEEPNESS = 1.7;
 
     private final Path scheduler;
     private boolean hasRead;
@@ -66,6 +68,6 @@ final class Tick {
         queuedNs = queued;
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);
         double crowding = (share - QUEUED_WHEN_FREE) / (QUEUED_WHEN_CROWDED - QUEUED_WHEN_FREE);
-        lengthNs = (long) (LONGEST_NS * Math.clamp(crowding, 0, 1));
+        lengthNs = (long) (LONGEST_NS * Math.pow(Math.clamp(crowding, 0, 1), STEEPNESS));
     }
 }

@@ -2,6 +2,7 @@ package org.crosswalk.host.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.google.common.primitives.Ints;
 import io.netty.buffer.Unpooled;
 import java.io.CharConversionException;
 import java.util.List;
@@ -97,11 +98,20 @@ final class ApiError extends RuntimeException {
     }
 
     Reply.Body reply() {
+        return reply(List.of());
+    }
+
+    /** @param edits the places of those that are at fault */
+    Reply.Body reply(List<Integer> edits) {
         byte[] json = Json.bytes(out -> {
             out.writeStartObject();
             out.writeObjectFieldStart("error");
             out.writeStringField("code", code);
             out.writeStringField("message", getMessage());
+            if (!edits.isEmpty()) {
+                out.writeFieldName("edits");
+                out.writeArray(Ints.toArray(edits), 0, edits.size());
+            }
             out.writeEndObject();
             out.writeEndObject();
         });

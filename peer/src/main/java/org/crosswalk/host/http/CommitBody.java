@@ -15,6 +15,7 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.MalformedException;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,9 @@ record CommitBody(
     static CommitBody read(byte[] body, Peer peer) throws IOException {
         String id = null;
         String reason = "";
-        List<Edit> edits = List.of();
+        boolean orHold = false;
+        Boolean more = null;
+        List<Edit> edits = new ArrayList<>();
         AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
         try (JsonParser in = Json.FACTORY.createParser(body)) {
             if (in.nextToken() != JsonToken.START_OBJECT) {
@@ -45,34 +48,39 @@ record CommitBody(
                 switch (field) {
                     case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
                     case "reason" -> reason = in.hasToken(JsonToken.VALUE_NULL) ? "" : EditReader.text(in, "reason");
+                    case "or_hold" -> orHold = EditReader.flag(in, field);
+                    case "more" -> more = EditReader.flag(in, field);
                     case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
                     default ->
-                        throw new MalformedException(
-                                "unknown field '" + field + "'; the fields are 'id', 'reason' and 'edits'");
+                        throw new MalformedException("unknown field '" + field
+                                + "'; the fields are 'id', 'reason', 'or_hold', 'more' and 'edits'");
                 }
             }
             if (in.nextToken() != null) {
                 throw new MalformedException("there is more after the transaction's closing brace");
             }
         }
-        if (edits.stream().allMatch(Edit.Expect.class::isInstance)) {
+        if (!Boolean.FALSE.equals(more) && edits.stream().allMatch(Edit.Expect.class::isInstance)) {
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
         if (reason.codePointCount(0, reason.length()) > MAX_REASON_CHARS) {
             throw new MalformedException("'reason' may have up to " + MAX_REASON_CHARS + " characters");
         }
-        return new CommitBody(
-                id,
-                reason.isBlank()
-                        ? edits
-                        : Stream.concat(edits.stream(), Stream.of(new Edit.Reason(reason)))
-                                .toList(),
-                refusal.get());
+        if (orHold || more != null) {
+            edits.add(new Edit.Terms(orHold, more));
+        }
+        if (!reason.isBlank()) {
+            edits.add(new Edit.Reason(reason));
+        }
+        return new CommitBody(id, edits, refusal.get());
     }
 
     /** The same as a person's request. Her ids are her own, so that she can neither get the answer to another's request nor use up its id. */
     CommitBody by(Rights rights) {
         for (Edit edit : edits) {
+            if (edit instanceof Edit.Terms || (edit instanceof Edit.Expect expect && expect.recognisedBy() != null)) {
+                throw new ForbiddenException("give 'or_hold', 'more' or 'recognised_by'");
+            }
             if (edit instanceof Edit.Expect expect) {
                 rights.requireReadable(
                         expect.table(),

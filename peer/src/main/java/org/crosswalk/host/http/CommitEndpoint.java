@@ -49,7 +49,8 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
         long startNs = System.nanoTime();
         boolean isPersons = request.rights() != null;
         long edits = transaction.edits().stream()
-                .filter(edit -> !(edit instanceof Edit.Author || edit instanceof Edit.Reason))
+                .filter(edit ->
+                        !(edit instanceof Edit.Author || edit instanceof Edit.Reason || edit instanceof Edit.Terms))
                 .count();
         return outcome(transaction).thenApply(outcome -> switch (isPersons ? Redaction.outcome(outcome) : outcome) {
             case Outcome.Refused refused
@@ -58,7 +59,7 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
             case Outcome.Refused refused
             when refused.code().equals(Outcome.Refused.TOO_LARGE) ->
                 ApiError.tooLarge(refused.message()).reply();
-            case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply();
+            case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply(refused.edits());
             case Outcome.Unavailable later -> new ApiError(503, later.code(), later.message()).reply();
             case Outcome.Committed committed -> {
                 keeper.meters().commits.addSince(startNs);

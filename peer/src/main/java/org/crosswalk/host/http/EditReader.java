@@ -48,7 +48,7 @@ final class EditReader {
                 case "only_expected" -> isOnlyExpected = flag(in, field);
                 case "or_merge" -> orMerge = flag(in, field);
                 case "table" -> table = JsonRowReader.table(peer, text(in, field));
-                case "row", "key", "set" -> {
+                case "row", "key", "set", "recognised_by" -> {
                     if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
                         hasNullRow = true;
                         parts.put(field, Map.of());
@@ -84,6 +84,7 @@ final class EditReader {
         if (hasNullRow && !op.equals("expect")) {
             throw new MalformedException("expected an object with columns of " + table.name());
         }
+        Map<Integer, Value> recognisedBy = op.equals("expect") ? parts.remove("recognised_by") : null;
         Edit edit = edit(op, table, transaction, parts);
         if (edit instanceof Edit.Insert insert && !isOverriding) {
             refuseOverriddenIds(insert, unlessRepeated);
@@ -92,7 +93,7 @@ final class EditReader {
             return new Edit.Delete(table, delete.key(), true);
         }
         return edit instanceof Edit.Expect expect
-                ? new Edit.Expect(table, expect.key(), hasNullRow ? null : expect.cells(), orMerge)
+                ? new Edit.Expect(table, expect.key(), hasNullRow ? null : expect.cells(), orMerge, recognisedBy)
                 : edit;
     }
 
@@ -112,7 +113,7 @@ final class EditReader {
         }
     }
 
-    private static boolean flag(JsonParser in, String field) throws IOException {
+    static boolean flag(JsonParser in, String field) throws IOException {
         if (!in.currentToken().isBoolean()) {
             throw new MalformedException("'" + field + "' must be true or false");
         }

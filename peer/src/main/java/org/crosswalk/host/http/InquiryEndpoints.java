@@ -47,7 +47,7 @@ record InquiryEndpoints(Network network, String peer, Keeper keeper) {
         TransactionId id = checked(request.requiredParameter("transaction"));
         String name = request.requiredParameter("mapping");
         List<List<Long>> witnesses = Witnesses.read(request.requiredParameter("witness"));
-        Mapping mapping = network.mappings().stream()
+        Mapping mapping = network.mappingsOf(peer).stream()
                 .filter(known -> known.name().equals(name) && known.source().equals(peer))
                 .findFirst()
                 .orElseThrow(() -> ApiError.malformed("no mapping '" + name + "' reads " + peer));

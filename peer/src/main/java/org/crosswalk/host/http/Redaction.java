@@ -132,9 +132,7 @@ final class Redaction {
         Set<Integer> steady = new HashSet<>(of.table().key());
         for (Explanation.Cell cell : of.cells()) {
             int column = of.table().position(cell.column());
-            if (hasAllValues
-                    && row != null
-                    && cell.sources().stream().allMatch(source -> source.value().equals(row[column]))) {
+            if (hasAllValues && row != null && hasAlwaysHad(cell, row[column], of.existence())) {
                 steady.add(column);
             }
         }
@@ -155,6 +153,18 @@ final class Redaction {
         return isAlwaysHers || shown != null
                 ? new Explanation(rights.narrowed(), of.key(), shown, sources(of.existence(), isAlwaysHers), cells)
                 : new Explanation(rights.narrowed(), asked, null, List.of(), List.of());
+    }
+
+    /** A cell that is empty has no source to say so, neither before its first value nor after that was erased. */
+    private static boolean hasAlwaysHad(Explanation.Cell cell, Value value, List<Explanation.Source> existence) {
+        String first = cell.sources().stream()
+                .map(Explanation.Source::stamp)
+                .min(String::compareTo)
+                .orElse("");
+        return existence.stream().allMatch(insert -> first.compareTo(insert.stamp()) <= 0)
+                && cell.sources().stream()
+                        .allMatch(source ->
+                                source.value().equals(value) && source.fate().state() != State.OVERRIDDEN);
     }
 
     /** Where a cell that makes a row hers has had other values, a value that does not show may be of a state that was not. */

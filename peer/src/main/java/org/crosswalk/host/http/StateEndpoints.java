@@ -3,14 +3,11 @@ package org.crosswalk.host.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.host.driver.Instance;
@@ -46,26 +43,22 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         var _ = Readiness.instance(keeper);
     }
 
-    /** During a long turn it answers as of the last one. */
+    /** During a long turn it answers as of the last one. So it does while the store is opened anew, as a recovery begins or ends. */
     CompletableFuture<Reply> status(Request request, @Nullable AttachmentReport attachment) {
         Instance instance = keeper.instance();
-        return instance.read(engine -> Map.entry(engine.status(), Optional.of(Ages.of(engine))))
+        return instance.read(engine -> Map.entry(engine.status(), Ages.of(engine)))
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
-                // Only a failure of the status itself says that the engine has failed.
-                .exceptionallyCompose(e -> e instanceof TimeoutException
-                        ? CompletableFuture.failedFuture(e)
-                        : instance.read(engine -> Map.entry(engine.status(), Optional.<Ages>empty())))
                 .handle((status, failure) -> {
-                    boolean isBusy = failure != null && Throwables.getRootCause(failure) instanceof TimeoutException;
                     UnavailableException problem = keeper.problem();
+                    boolean hasFailed = failure != null && keeper.failure() != null;
                     return Reply.json(
                             200,
                             out -> ReportsInJson.status(
                                     out,
                                     failure == null ? status.getKey() : instance.lastStatus(),
-                                    failure == null ? status.getValue().orElse(null) : null,
-                                    failure != null && !isBusy,
-                                    isBusy,
+                                    failure == null ? status.getValue() : null,
+                                    hasFailed,
+                                    failure != null,
                                     request.rights() == null,
                                     problem == null ? null : problem.getMessage(),
                                     request.rights() == null ? attachment : null));

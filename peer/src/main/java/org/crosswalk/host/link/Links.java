@@ -70,7 +70,7 @@ public final class Links {
         links.define(network, name);
         keyring.onChange(() -> sockets.run(links::review));
         if (self.link() != null) {
-            sockets.listen(self.link(), channel -> links.attach(channel, null));
+            sockets.bind(self.link(), channel -> links.attach(channel, null));
         }
         var _ = sockets.loop().scheduleWithFixedDelay(links::tick, TICK_MS, TICK_MS, MILLISECONDS);
         return links;

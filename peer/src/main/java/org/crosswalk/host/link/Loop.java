@@ -1,12 +1,21 @@
 package org.crosswalk.host.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -14,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event loop of a peer's sockets, on whose thread the engine runs too. It adds two things to Netty's: it can rest
- * without being woken, and a second thread stands in for it while it is long at other work.
+ * without being woken by neighbours, and a second thread stands in for it while it is long at other work.
  */
 public final class Loop extends SingleThreadIoEventLoop {
     private static final long LONG_WORK_NS = MILLISECONDS.toNanos(100);
@@ -38,18 +47,42 @@ public final class Loop extends SingleThreadIoEventLoop {
     private long workerCpuNs;
     private long workerRanAtNs;
 
-    private volatile @Nullable Thread resting;
+    /** Has the clients' sockets, which Netty's selector has too. */
+    private final Selector clients = openSelector();
+
+    private volatile boolean isResting;
     private boolean mustRest;
     private long restUntilNs;
     private boolean isPolling;
 
     Loop() {
         super(null, new DefaultThreadFactory("peer", true), NioIoHandler.newFactory());
+        terminationFuture().addListener(_ -> clients.close());
+    }
+
+    private static Selector openSelector() {
+        try {
+            return Selector.open();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Lets what comes in on this socket end a rest. Call it on the loop. */
+    void wakeFor(Channel client) {
+        SelectableChannel socket = ((AbstractNioChannel) client).unsafe().ch();
+        try {
+            socket.register(clients, socket.validOps() & (SelectionKey.OP_READ | SelectionKey.OP_ACCEPT));
+            // A socket is closed only once each of its selectors has looked at it.
+            client.closeFuture().addListener(_ -> clients.selectNow(_ -> {}));
+        } catch (ClosedChannelException _) {
+            // Nothing more comes in on it.
+        }
     }
 
     /**
      * Once the tasks in hand are done, leaves the sockets and the scheduled tasks alone until this {@link System#nanoTime}.
-     * Only a task from another thread wakes it meanwhile, such as the answer to a query or a piece of a backup.
+     * Tasks from other threads run meanwhile, such as the answer to a query or a piece of a backup. A client ends the rest.
      */
     public void restUntil(long timeNs) {
         mustRest = true;
@@ -131,23 +164,27 @@ public final class Loop extends SingleThreadIoEventLoop {
     @Override
     public void execute(Runnable task) {
         super.execute(task);
-        Thread sleeper = resting;
-        if (sleeper != null) {
-            LockSupport.unpark(sleeper);
+        if (isResting) {
+            clients.wakeup();
         }
     }
 
     private void rest() {
-        resting = Thread.currentThread();
-        for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
-            Runnable task = pollTask();
-            if (task == null) {
-                LockSupport.parkNanos(leftNs);
-            } else {
-                safeExecute(task);
+        isResting = true;
+        try {
+            for (long leftNs = restUntilNs - System.nanoTime(); leftNs > 0; leftNs = restUntilNs - System.nanoTime()) {
+                Runnable task = pollTask();
+                if (task != null) {
+                    safeExecute(task);
+                } else if (clients.select(_ -> {}, NANOSECONDS.toMillis(leftNs) + 1) > 0) {
+                    return;
+                }
             }
+        } catch (IOException _) {
+            // A rest only saves work.
+        } finally {
+            isResting = false;
         }
-        resting = null;
     }
 
     private void watch() {

@@ -47,7 +47,16 @@ public final class Sockets implements AutoCloseable {
         }
     }
 
+    /** For clients, who do not wait for the loop's rest. */
     public void listen(Peer.Address address, Consumer<Channel> accepted) throws IOException {
+        Channel server = bind(address, client -> {
+            loop.wakeFor(client);
+            accepted.accept(client);
+        });
+        run(() -> loop.wakeFor(server));
+    }
+
+    Channel bind(Peer.Address address, Consumer<Channel> accepted) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)
@@ -60,6 +69,7 @@ public final class Sockets implements AutoCloseable {
             throw new IOException("cannot listen on " + address.host() + ":" + address.port() + ": "
                     + bound.cause().getMessage());
         }
+        return bound.channel();
     }
 
     /** Calls {@code connected} if the attempt succeeds, and {@code ended} once it has failed or its channel has closed. */

@@ -1,16 +1,17 @@
 package org.crosswalk.host.process;
 
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Supplier;
-import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.core.program.InventedIds;
@@ -28,23 +29,6 @@ import org.jspecify.annotations.Nullable;
  * neither a running one nor one that starts again ever sees an edit that is half made, or only previewed.
  */
 public record Applied(Path folder) {
-    /**
-     * What a peer has last said of the definition that it runs.
-     *
-     * @param problem why the peer has not taken up this {@link #version}; empty if it has
-     * @param folder the one that it runs from, since several may share their secrets
-     */
-    public record Receipt(String process, String version, String problem, String folder) {
-        public boolean isOfLiveProcess() {
-            Long pid = Longs.tryParse(process.substring(0, Math.max(0, process.indexOf(' '))));
-            return pid != null
-                    && ProcessHandle.of(pid)
-                            .filter(live -> nameOf(live).equals(process)
-                                    || nameOf(live, argumentsOf(live)).equals(process))
-                            .isPresent();
-        }
-    }
-
     private static final Pattern SCHEMA = Pattern.compile("peers/([^/]+)/schema\\.sql");
 
     /** That of the files in force. Empty if no definition has been applied. */
@@ -63,7 +47,44 @@ public record Applied(Path folder) {
 
     /** What is in force, with its editions. */
     public Network network() throws IOException {
-        return record().editions().network();
+        return compiled().network();
+    }
+
+    Compiled compiled() throws IOException {
+        return compiledFiles().findOrMake(version(), () -> compile(record()));
+    }
+
+    /** What a peer last ran from this folder, if that is still kept. Else the present one. */
+    Compiled lastRunBy(String peer, Compiled present) throws IOException {
+        return Optional.ofNullable(receipt(peer))
+                .map(UptakeReceipt::running)
+                .filter(version -> !version.equals(present.version()))
+                .flatMap(compiledFiles()::find)
+                .orElse(present);
+    }
+
+    private Compiled compile(AppliedFile.Contents contents) {
+        try {
+            dropUnneededCompiled();
+        } catch (IOException _) {
+            // A peer's user may not see the others' receipts. The files then only take room.
+        }
+        return Compiled.of(contents.version(), contents.editions().network());
+    }
+
+    /** A peer needs the definition that it last ran once more, to see what has changed for it. */
+    private void dropUnneededCompiled() throws IOException {
+        Set<String> needed = new HashSet<>(Set.of(version()));
+        for (String peer : Credentials.holdersIn(folder)) {
+            if (receipt(peer) instanceof UptakeReceipt receipt) {
+                needed.add(receipt.running());
+            }
+        }
+        compiledFiles().keepOnly(needed);
+    }
+
+    private CompiledFiles compiledFiles() {
+        return new CompiledFiles(folder.resolve(".compiled"));
     }
 
     EarlierDefinitions past() throws IOException {
@@ -77,6 +98,20 @@ public record Applied(Path folder) {
     /** The definition that was last applied, or the folder's own if none has been. */
     public Network inForce(Supplier<Network> inFolder) throws IOException {
         return digest().isEmpty() ? inFolder.get() : network();
+    }
+
+    /** The folder's own files, without editions. While they are those in force, they need not be parsed. */
+    public Network inFolder() {
+        try {
+            if (compiledFiles().find(version()).orElse(null) instanceof Compiled found
+                    && Sources.areIn(folder, digest())) {
+                Network inForce = found.network();
+                return inForce.edition() == null ? inForce : new Network(inForce.peers(), inForce.mappings());
+            }
+        } catch (IOException _) {
+            // A damaged record is for the commands to report that need it.
+        }
+        return NetworkReader.read(folder);
     }
 
     /** Whoever changes what is in force does so under this lock, from the first look at it. */
@@ -107,9 +142,10 @@ public record Applied(Path folder) {
 
     /** Whether a running peer has yet to say what has come of the last {@link #update} or {@link #replace}. */
     public boolean isAwaited(String peer) throws IOException {
-        Receipt receipt = receipt(peer);
+        UptakeReceipt receipt = receipt(peer);
         return receipt != null
                 && receipt.isOfLiveProcess()
+                && !receipt.isOfAnotherFolderThan(folder)
                 && (!receipt.version().equals(version())
                         || (!receipt.problem().isEmpty()
                                 && Files.getLastModifiedTime(receiptFile(peer)).compareTo(time()) < 0));
@@ -152,7 +188,7 @@ public record Applied(Path folder) {
     private Editions follow(Editions own, Sources sources, boolean keepsRows) throws IOException {
         Editions brought = new AppliedFile(travellingCopy()).read().editions();
         Editions known = brought.continues(own) ? brought : own;
-        Network before = known.last().read();
+        Network before = known.equals(own) ? network() : known.last().read();
         if (sources.read().meansTheSameAs(before)) {
             return known.reworded(sources);
         } else if (isBundle()) {
@@ -165,7 +201,7 @@ public record Applied(Path folder) {
     }
 
     private boolean isBundle() throws IOException {
-        return new Issuer(folder, sources().read()).isBundle();
+        return new Issuer(folder, network()).isBundle();
     }
 
     /** Puts a lost record back from its copy, since peers cannot read their data without their editions. */
@@ -184,7 +220,7 @@ public record Applied(Path folder) {
     /** With no record of what is in force, a change cannot be checked, so none must reach the peers that run. */
     private void requireNoneRunsAnother(Sources sources) throws IOException {
         for (String peer : Credentials.holdersIn(folder)) {
-            Receipt receipt = receipt(peer);
+            UptakeReceipt receipt = receipt(peer);
             if (receipt != null
                     && receipt.isOfLiveProcess()
                     && receipt.folder().equals(folder.toRealPath().toString())
@@ -235,6 +271,7 @@ public record Applied(Path folder) {
     void copyTo(Path other) throws IOException {
         Sources sources = digest().isEmpty() ? Sources.of(folder) : sources();
         writeFiles(other, sources.files());
+        compiledFiles().copyTo(new Applied(other).compiledFiles(), version());
         new Applied(other).write(digest().isEmpty() ? AppliedFile.Contents.first(sources) : record());
     }
 
@@ -250,6 +287,7 @@ public record Applied(Path folder) {
 
     /** The record comes first. Its copy would otherwise bring into force what a crash has left half done. */
     private void write(AppliedFile.Contents contents) throws IOException {
+        compiledFiles().findOrMake(contents.version(), () -> compile(contents));
         new AppliedFile(file()).write(contents);
         if (Files.isWritable(folder.resolve("peers"))) {
             new AppliedFile(travellingCopy()).write(contents);
@@ -274,7 +312,7 @@ public record Applied(Path folder) {
     }
 
     boolean isRunning(String peer) throws IOException {
-        Receipt receipt = receipt(peer);
+        UptakeReceipt receipt = receipt(peer);
         return receipt != null && receipt.isOfLiveProcess();
     }
 
@@ -291,46 +329,12 @@ public record Applied(Path folder) {
     }
 
     /** What a peer that was started from this folder has last reported, or null if none has been. */
-    public @Nullable Receipt receipt(String peer) throws IOException {
-        List<String> lines = Files.exists(receiptFile(peer)) ? Files.readAllLines(receiptFile(peer)) : List.of();
-        return lines.size() < 3
-                ? null
-                : new Receipt(lines.get(0), lines.get(1), lines.get(2), lines.size() > 3 ? lines.get(3) : "");
+    public @Nullable UptakeReceipt receipt(String peer) throws IOException {
+        return UptakeReceipt.read(receiptFile(peer));
     }
 
-    /** A full disk must not stop the peer, and costs only that {@code apply} waits for it in vain. */
-    void report(String peer, String version, String problem) {
-        try {
-            PrivateFiles.write(
-                    receiptFile(peer),
-                    String.join(
-                            "\n",
-                            nameOf(ProcessHandle.current()),
-                            version,
-                            problem.replaceAll("\\s", " "),
-                            folder.toRealPath().toString(),
-                            ""));
-        } catch (IOException e) {
-            Logger.getLogger("peer").warning("cannot note which definition runs: " + e);
-        }
-    }
-
-    /**
-     * With its arguments, since a process id is given out again, and a process that has ended has none. The time of its start would
-     * not do: that moves whenever the clock is set. Each JVM decodes the arguments by its own locale, so only what is ASCII counts.
-     * Earlier releases counted all.
-     */
-    private static String nameOf(ProcessHandle process) {
-        return nameOf(process, argumentsOf(process).replaceAll("[\\P{ASCII}?]", ""));
-    }
-
-    private static String nameOf(ProcessHandle process, String arguments) {
-        return process.pid() + " " + arguments.hashCode();
-    }
-
-    private static String argumentsOf(ProcessHandle process) {
-        String line = process.info().commandLine().orElse("");
-        return line.substring(line.indexOf(' ') + 1);
+    void report(String peer, String version, String problem, String running) {
+        UptakeReceipt.write(receiptFile(peer), version, problem, folder, running);
     }
 
     private Path receiptFile(String peer) {

@@ -2,7 +2,6 @@ package org.crosswalk.host.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.crosswalk.host.credentials.PrivateFiles;
 
@@ -21,6 +21,8 @@ import org.crosswalk.host.credentials.PrivateFiles;
 record Background(Path folder, String name) {
     private static final String PID = ".pid";
     private static final String OWN_ERROR = "crosswalk: ";
+
+    private static final String WAITING = "ready, and waiting for the peers that are started with it";
 
     /** A session of its own keeps the terminal's signals from a peer. macOS has only nohup. */
     private static final String DETACH = Files.exists(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup";
@@ -37,6 +39,20 @@ record Background(Path folder, String name) {
         }
     }
 
+    /** For a peer of a crowd. Its starter lets it go on by closing its input, or by ending. */
+    static void awaitTheOthers() throws IOException {
+        Logger.getLogger("peer").info(WAITING);
+        System.in.readAllBytes();
+    }
+
+    /** Whether it has said so after this offset of its log. */
+    boolean isWaiting(long offset) throws IOException {
+        try (InputStream in = Files.newInputStream(log())) {
+            in.skipNBytes(offset);
+            return new String(in.readAllBytes(), UTF_8).contains(WAITING);
+        }
+    }
+
     Path pidFile() {
         return folder.resolve(name + PID);
     }
@@ -48,22 +64,25 @@ record Background(Path folder, String name) {
     Process start(Path networkFolder, List<String> jvmOptions, int niceness) throws IOException {
         List<String> command = new ArrayList<>(List.of(DETACH));
         command.addAll(niceness == 0 ? List.of() : List.of("nice", "-n", Integer.toString(niceness)));
-        command.addAll(List.of(Installation.java(), marker()));
+        command.addAll(List.of(ProgramFiles.java(), marker()));
         command.addAll(jvmOptions);
         command.addAll(List.of(
-                Installation.MAIN_CLASS, "peer", networkFolder.toAbsolutePath().toString(), name));
-        command.addAll(List.of("--data", folder.resolve(name).toString()));
+                ProgramFiles.MAIN_CLASS, "peer", networkFolder.toAbsolutePath().toString(), name));
+        command.addAll(List.of("--data", folder.resolve(name).toString(), "--launched"));
         if (!Files.exists(log())) {
             // An error may quote a row.
             PrivateFiles.write(log(), "");
         }
         ProcessBuilder builder = new ProcessBuilder(command)
-                .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
-        builder.environment().put("CLASSPATH", Installation.classPath());
+        builder.environment().put("CLASSPATH", ProgramFiles.classPath());
         // The C library otherwise keeps freed memory apart for each thread.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        if (jvmOptions.contains(Shares.USE_HUGE_PAGES)) {
+            // The same for the memory of RocksDB and SQLite.
+            builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        }
         Process process = builder.start();
         try {
             PrivateFiles.write(pidFile(), process.pid() + "\n");

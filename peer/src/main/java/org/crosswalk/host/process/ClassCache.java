@@ -31,14 +31,14 @@ final class ClassCache {
     /** These options, with those that use the cache if there is one or it is worth making. */
     static List<String> addTo(List<String> options, int peers) throws IOException, InterruptedException {
         List<Path> jars = Pattern.compile(File.pathSeparator)
-                .splitAsStream(Installation.classPath())
+                .splitAsStream(ProgramFiles.classPath())
                 .map(Path::of)
                 .toList();
         if (!jars.stream().allMatch(Files::isRegularFile)) {
             return options;
         }
         Path folder =
-                Installation.cache().resolve("classes-" + digest(jars.getFirst().toString()));
+                ProgramFiles.cache().resolve("classes-" + digest(jars.getFirst().toString()));
         Path cache = folder.resolve(version(jars, options) + ".aot");
         if (!Files.exists(cache) && peers >= WORTH_MAKING_FOR_PEERS) {
             make(PrivateFiles.createFolder(folder), cache, options);
@@ -75,8 +75,8 @@ final class ClassCache {
     }
 
     private static String version(List<Path> jars, List<String> options) throws IOException {
-        StringBuilder facts = new StringBuilder(Installation.java() + Runtime.version() + options);
-        facts.append(Files.readString(Installation.home().resolve(Installation.PEER_OPTIONS)));
+        StringBuilder facts = new StringBuilder(ProgramFiles.java() + Runtime.version() + options);
+        facts.append(Files.readString(ProgramFiles.home().resolve(ProgramFiles.PEER_OPTIONS)));
         for (Path jar : jars) {
             facts.append(jar).append(Files.size(jar)).append(Files.getLastModifiedTime(jar));
         }

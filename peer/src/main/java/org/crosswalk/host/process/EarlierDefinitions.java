@@ -68,14 +68,6 @@ record EarlierDefinitions(Map<String, String> entries) {
         return new FirstDefaults(changed);
     }
 
-    /** The peers of a definition that were a peer's neighbours under an earlier one, and are not now. */
-    Set<String> formerNeighbours(Network network, String peer) {
-        Set<String> present = network.neighbours(peer);
-        return network.peers().keySet().stream()
-                .filter(other -> !present.contains(other) && entries.containsKey(link(peer, other)))
-                .collect(Collectors.toSet());
-    }
-
     /** For each retired peer that a change puts back, the change from its last schema. */
     private List<DefinitionChange> returns(DefinitionChange change) {
         List<DefinitionChange> returns = new ArrayList<>();

@@ -1,9 +1,14 @@
 package org.crosswalk.host.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.crosswalk.host.definition.EditionsReader;
 import org.crosswalk.host.definition.Sources;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
@@ -98,22 +104,25 @@ record Editions(Sources last, List<Step> steps) {
 
     /** The definition that is in force, with all that it follows. */
     Network network() {
-        return network(last.read());
-    }
-
-    /** The same, for a caller that has read the last files. */
-    Network network(Network lastRead) {
-        List<Network> newestFirst = new ArrayList<>(List.of(lastRead));
-        Sources sources = last;
+        record Forward(Step step, Map<String, String> written) {}
+        Map<String, String> files = new HashMap<>(last.files());
+        Deque<Forward> oldestFirst = new ArrayDeque<>();
         for (Step step : steps.reversed()) {
-            sources = step.before(sources);
-            newestFirst.add(sources.read());
+            Set<String> written = Sets.intersection(Sets.union(step.added, step.replaced.keySet()), files.keySet());
+            oldestFirst.addFirst(new Forward(step, Maps.toMap(written, file -> requireNonNull(files.get(file)))));
+            files.putAll(step.replaced);
+            step.added.forEach(files::remove);
         }
-        Network network = newestFirst.removeLast();
-        for (Step step : steps) {
-            network = newestFirst.removeLast().after(network, Tau.stamp(step.clock, Tau.EDITIONS), step.keepsRows);
+        EditionsReader reader = new EditionsReader();
+        reader.follow(Tau.NONE, false, files, Set.of());
+        for (Forward next : oldestFirst) {
+            reader.follow(
+                    Tau.stamp(next.step.clock, Tau.EDITIONS),
+                    next.step.keepsRows,
+                    next.written,
+                    Sets.difference(next.step.replaced.keySet(), next.written.keySet()));
         }
-        return network;
+        return reader.network();
     }
 
     /** 0 for a first definition. */

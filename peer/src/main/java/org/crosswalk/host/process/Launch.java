@@ -10,16 +10,18 @@ import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.DefinitionException;
 import org.crosswalk.host.definition.Sources;
 import org.crosswalk.model.network.Network;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
  * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again. Addresses
  * also do while no peer runs.
  *
+ * @param sources the folder's files, if it takes those; null if it takes what is in force
  * @param warning what to say of edits that are not in force; empty if there are none
  * @param isRefused whether {@code apply} would not take those either
  */
-public record Launch(Sources sources, Network network, String warning, boolean isRefused) {
+public record Launch(@Nullable Sources sources, Network network, String warning, boolean isRefused) {
     /** Fails if the start will, so that it does not replace the definition in force first. */
     public interface Precondition {
         void require(Network inForce) throws IOException;
@@ -37,14 +39,17 @@ public record Launch(Sources sources, Network network, String warning, boolean i
         applied.restoreIfLost();
         String digest = applied.digest();
         Launch launch = choose(applied, wanted);
-        if (launch.sources().digest().equals(digest) || !Files.isWritable(folder)) {
+        if (launch.sources() == null || launch.sources().digest().equals(digest) || !Files.isWritable(folder)) {
             return launch;
         }
         return applied.exclusively(() -> {
             // Another command may have put something into force meanwhile.
             Launch current = applied.digest().equals(digest) ? launch : choose(applied, wanted);
+            if (current.sources() == null) {
+                return current;
+            }
             if (!applied.digest().isEmpty()) {
-                precondition.require(applied.sources().read());
+                precondition.require(applied.network());
             }
             if (applied.hasAnyRun()) {
                 applied.update(current.sources());
@@ -57,21 +62,21 @@ public record Launch(Sources sources, Network network, String warning, boolean i
 
     private static Launch choose(Applied applied, Function<Network, Collection<String>> wanted) throws IOException {
         Path folder = applied.folder();
+        if (!applied.digest().isEmpty() && Sources.areIn(folder, applied.digest())) {
+            return new Launch(null, applied.network(), "", false);
+        }
         if (applied.digest().isEmpty() || (!applied.hasAnyRun() && Files.isWritable(folder))) {
             return of(applied.proposed());
         }
         Sources inForce = applied.sources();
         Network before = inForce.read();
 
-        if (inForce.areThoseOf(folder)) {
-            return new Launch(inForce, before, "", false);
-        }
         boolean isAdding = false;
         try {
             Sources edited = applied.proposed();
             DefinitionChange change = new DefinitionChange(before, edited.equals(inForce) ? before : edited.read());
             if (change.after().equals(change.before())) {
-                return new Launch(inForce, before, "", false);
+                return new Launch(null, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.
             boolean isHarmless = change.after().meansTheSameAs(change.before());
@@ -85,7 +90,7 @@ public record Launch(Sources sources, Network network, String warning, boolean i
             return isAdding
                     ? of(edited)
                     : new Launch(
-                            inForce,
+                            null,
                             before,
                             folder + " has edits that are not in force; 'crosswalk apply' takes them up",
                             false);
@@ -94,7 +99,7 @@ public record Launch(Sources sources, Network network, String warning, boolean i
                 throw refusal;
             }
             return new Launch(
-                    inForce,
+                    null,
                     before,
                     "the peers run the definition that is in force, and not the edits in %s: %s"
                             .formatted(folder, refusal.getMessage()),

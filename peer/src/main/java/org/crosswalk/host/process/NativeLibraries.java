@@ -44,7 +44,7 @@ public final class NativeLibraries {
         }
         // Netty's own choice is the temporary folder, from which many servers let no code run.
         System.getProperties()
-                .putIfAbsent("io.netty.native.workdir", Installation.cache().toString());
+                .putIfAbsent("io.netty.native.workdir", ProgramFiles.cache().toString());
         loaded = true;
     }
 
@@ -73,7 +73,7 @@ public final class NativeLibraries {
             throw new IOException("this platform is not supported: there is no " + resource + " for it");
         }
         JarEntry entry = ((JarURLConnection) url.openConnection()).getJarEntry();
-        Path folder = Installation.cache().resolve("native-" + Long.toHexString(entry.getCrc()));
+        Path folder = ProgramFiles.cache().resolve("native-" + Long.toHexString(entry.getCrc()));
         Path file = folder.resolve(name);
         if (isWhole(file, entry)) {
             return folder;

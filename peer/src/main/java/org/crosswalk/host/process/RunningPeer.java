@@ -112,6 +112,14 @@ public final class RunningPeer implements AutoCloseable {
         watcher.start();
     }
 
+    /** Goes on running, and only tells clients of what later editions have added. */
+    void knowOf(Network later) {
+        Keeper keeper = Objects.requireNonNull(shift).keeper();
+        keeper.knowOf(later);
+        api.serve(later, name, keeper);
+        network = later;
+    }
+
     /** Returns whether it has been closed, or can no longer be watched. */
     boolean awaitEnd(Duration limit) throws InterruptedException {
         Shift current = shift;

@@ -1,16 +1,19 @@
 package org.crosswalk.host.process;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.logging.Logger;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.rocks.DataFolder;
 import org.crosswalk.model.network.Network;
-import org.crosswalk.model.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one peer for the life of its process, and opens it anew whenever another definition is {@link Applied}. */
@@ -26,6 +29,7 @@ public final class Service implements AutoCloseable {
     private final Path data;
     private final @Nullable Standing standing = Shares.isThisInACrowd() ? new Standing() : null;
 
+    private Compiled running;
     private Network network;
     private RunningPeer peer;
     private String seen;
@@ -34,29 +38,38 @@ public final class Service implements AutoCloseable {
 
     private boolean isClosed;
 
-    /** See {@link Launch} for the definition that it starts with. */
-    public Service(Path folder, String name, Path data) throws IOException, InterruptedException {
+    /**
+     * See {@link Launch} for the definition that it starts with.
+     *
+     * @param isLaunched whether whoever starts it has just looked for edits in the folder, which takes time for each peer of the network
+     */
+    public Service(Path folder, String name, Path data, boolean isLaunched) throws IOException, InterruptedException {
         DataFolder.requireCredentials(data, Credentials.of(folder, name));
-        Launch launch = Launch.of(folder, _ -> List.of(name));
-        this.name = launch.require(name);
         this.data = data;
         applied = new Applied(folder);
+        running = isLaunched && !applied.version().isEmpty() ? applied.compiled() : launch(applied, name);
+        network = running.networkAfter(applied.lastRunBy(name, running));
+        this.name = network.peer(name).name();
+        seen = running.version();
+        if (standing != null) {
+            WarmUp.run();
+            Background.awaitTheOthers();
+        }
+        peer = RunningPeer.start(folder, network, name, data);
+        Bundle.noteRunningHere(folder, name);
+        report("");
+    }
+
+    private static Compiled launch(Applied applied, String name) throws IOException {
+        Launch launch = Launch.of(applied.folder(), _ -> List.of(name));
+        var _ = launch.require(name);
         if (!launch.warning().isEmpty()) {
             LOG.warning(launch.warning());
         }
         // A folder that cannot be written may have no record.
-        AppliedFile.Contents inForce =
-                applied.digest().isEmpty() ? AppliedFile.Contents.first(launch.sources()) : applied.record();
-        Editions editions = inForce.editions();
-        network = editions.last().equals(launch.sources()) ? editions.network(launch.network()) : editions.network();
-        seen = inForce.version();
-        if (standing != null) {
-            standing.set(Standing.NICEST);
-            WarmUp.run();
-        }
-        peer = RunningPeer.start(folder, network, name, data);
-        Bundle.noteRunningHere(folder, name);
-        applied.report(name, seen, "");
+        return applied.digest().isEmpty()
+                ? Compiled.of(requireNonNull(launch.sources()).digest(), launch.network())
+                : applied.compiled();
     }
 
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */
@@ -82,6 +95,7 @@ public final class Service implements AutoCloseable {
     }
 
     private synchronized void follow() throws IOException, InterruptedException {
+        Compiled compiled;
         Network next;
         FileTime time;
         try {
@@ -95,7 +109,8 @@ public final class Service implements AutoCloseable {
             }
             seen = version;
             failedFor = null;
-            next = applied.network();
+            compiled = applied.compiled();
+            next = compiled.networkAfter(running);
         } catch (IOException | RuntimeException e) {
             if (!e.toString().equals(seen)) {
                 seen = e.toString();
@@ -106,17 +121,30 @@ public final class Service implements AutoCloseable {
         if (!next.peers().containsKey(name)) {
             LOG.info(name + " is retired, and stops");
             close();
+        } else if (compiled.findings().onlyAddLaptopsElsewhere(network, name) && !hasAnyMoved(next)) {
+            peer.knowOf(next);
+            report("");
         } else {
             String problem = next.equals(network) ? "" : reopen(next);
             failedFor = problem.isEmpty() ? null : time;
-            applied.report(name, seen, problem);
+            running = problem.isEmpty() ? compiled : running;
+            report(problem);
         }
+    }
+
+    /** Of this peer and its neighbours. */
+    private boolean hasAnyMoved(Network next) {
+        return Sets.union(network.neighbours(name), Set.of(name)).stream().anyMatch(one -> hasMoved(one, next));
+    }
+
+    private void report(String problem) {
+        applied.report(name, seen, problem, running.version());
     }
 
     /** Returns why it has kept the old definition, or nothing. */
     private String reopen(Network next) throws IOException, InterruptedException {
         LOG.info(next.equals(network) ? "ending the upgrade" : "taking up a new definition");
-        boolean moves = !addresses(next).equals(addresses(network));
+        boolean moves = hasMoved(name, next);
         if (moves) {
             peer.close();
         } else {
@@ -139,7 +167,7 @@ public final class Service implements AutoCloseable {
             // So it is not the definition, but the disk.
             if (isFirst) {
                 LOG.severe("cannot open its data, and goes on trying: " + problem);
-                applied.report(name, seen, problem + "; it goes on trying");
+                report(problem + "; it goes on trying");
             }
             wait(RETRY_MS);
         }
@@ -165,8 +193,9 @@ public final class Service implements AutoCloseable {
         }
     }
 
-    private List<Peer.@Nullable Address> addresses(Network definition) {
-        return Arrays.asList(definition.peer(name).api(), definition.peer(name).link());
+    private boolean hasMoved(String one, Network next) {
+        return !network.peer(one).api().equals(next.peer(one).api())
+                || !Objects.equals(network.peer(one).link(), next.peer(one).link());
     }
 
     @Override

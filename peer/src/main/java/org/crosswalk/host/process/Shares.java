@@ -25,8 +25,10 @@ final class Shares {
     /** Only Linux has them. They spare a crowd about a twentieth of its time. */
     private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
+    static final String USE_HUGE_PAGES = "-XX:+UseTransparentHugePages";
+
     /** Rows leave the engine's cache before a young heap of this size is full, and so are never copied. */
-    private static final List<String> HEAP_IN_A_CROWD = List.of("-Xms64m", "-Xmn24m");
+    private static final List<String> HEAP_IN_A_CROWD = List.of("-Xms88m", "-Xmn48m", "-XX:MinHeapDeltaBytes=4m");
 
     /** In its first minute a hub would otherwise compile for longer than it works. */
     private static final List<String> LESS_INLINING =
@@ -62,7 +64,7 @@ final class Shares {
         return ManagementFactory.getRuntimeMXBean().getInputArguments().containsAll(WarmUp.OPTIONS);
     }
 
-    private boolean isCrowd() {
+    boolean isCrowd() {
         return busiestFirst.size() >= PEERS_OF_A_CROWD;
     }
 
@@ -83,7 +85,7 @@ final class Shares {
         List<String> options = new ArrayList<>(optimises ? List.of() : FIRST_COMPILER_ALONE);
         options.addAll(isCrowd() ? WarmUp.OPTIONS : optimises ? List.of() : COMPILE_EARLY);
         if (isCrowd() && Files.exists(HUGE_PAGES)) {
-            options.add("-XX:+UseTransparentHugePages");
+            options.add(USE_HUGE_PAGES);
         }
         options.addAll(isHub(peer) ? LESS_INLINING : List.of());
         options.addAll(shared);

@@ -12,7 +12,7 @@ import java.nio.file.Path;
  */
 final class Standing {
     private static final Path SESSION = Path.of("/proc/self/autogroup");
-    static final int NICEST = 10;
+    private static final int NICEST = 10;
 
     /** Half the use gives a third of the claim. */
     private static final int NICENESS_FOR_HALF = 5;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.crosswalk.host.client.PeerClient;
@@ -81,38 +82,48 @@ public final class Starter {
     public SortedMap<String, Result> start(Collection<String> peers) throws IOException, InterruptedException {
         requireCredentials(networkFolder, network, folder, peers);
         new Issuer(networkFolder, network).ensure(peers);
-        List<String> shared = ClassCache.addTo(Installation.peerOptions(), peers.size());
+        List<String> shared = ClassCache.addTo(ProgramFiles.peerOptions(), peers.size());
         Set<String> together = new TreeSet<>(peers);
         Background.in(folder).forEach(other -> together.add(other.name()));
         Shares shares = new Shares(network, together, CORES);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
+            CountDownLatch unprepared = new CountDownLatch(Set.copyOf(peers).size());
             return StatusSurvey.each(peers, name -> {
-                slots.acquire();
                 try {
-                    return start(new Background(folder, name), shares.options(name, shared), shares.niceness(name));
+                    return start(new Background(folder, name), shares, shared, unprepared);
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
-                } finally {
-                    slots.release();
                 }
             });
         }
     }
 
-    private Result start(Background peer, List<String> jvmOptions, int niceness)
+    /** The peers of a crowd open together. Otherwise the first ones, catching up, would leave the others no time to start. */
+    private Result start(Background peer, Shares shares, List<String> shared, CountDownLatch unprepared)
             throws IOException, InterruptedException {
-        PeerClient client =
-                PeerClient.of(networkFolder, network.peer(peer.name())).withTimeout(CALL_LIMIT);
-        ProcessHandle running = peer.process().orElse(null);
-        if (running != null && awaitAnswer(peer, client, () -> peer.is(running))) {
-            return new Result.AlreadyRunning(false);
+        PeerClient client;
+        long logged;
+        Process process;
+        slots.acquire();
+        try {
+            client = PeerClient.of(networkFolder, network.peer(peer.name())).withTimeout(CALL_LIMIT);
+            ProcessHandle running = peer.process().orElse(null);
+            if (running != null && awaitAnswer(peer, client, () -> peer.is(running))) {
+                return new Result.AlreadyRunning(false);
+            }
+            if (client.answers()) {
+                return new Result.AlreadyRunning(true);
+            }
+            logged = peer.logSize();
+            process = peer.start(networkFolder, shares.options(peer.name(), shared), shares.niceness(peer.name()));
+            await(peer, shares.isCrowd() ? () -> peer.isWaiting(logged) : client::answers, process::isAlive);
+        } finally {
+            slots.release();
+            unprepared.countDown();
         }
-        if (client.answers()) {
-            return new Result.AlreadyRunning(true);
-        }
-        long logged = peer.logSize();
-        Process process = peer.start(networkFolder, jvmOptions, niceness);
+        unprepared.await();
+        process.getOutputStream().close();
         if (awaitAnswer(peer, client, process::isAlive)) {
             return new Result.Started();
         }
@@ -122,12 +133,21 @@ public final class Starter {
                 (why.isEmpty() ? "it ended with code " + process.exitValue() : why) + " (see " + peer.log() + ")");
     }
 
+    private interface Condition {
+        boolean holds() throws IOException;
+    }
+
     /** Returns false if the process ends first. */
     static boolean awaitAnswer(Background peer, PeerClient client, BooleanSupplier alive)
             throws IOException, InterruptedException {
+        return await(peer, client::answers, alive);
+    }
+
+    private static boolean await(Background peer, Condition condition, BooleanSupplier alive)
+            throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
         while (alive.getAsBoolean()) {
-            if (client.answers()) {
+            if (condition.holds()) {
                 return true;
             }
             if (System.nanoTime() - deadlineNs > 0) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -59,7 +60,7 @@ public final class Backups {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             extract(zip, label, bytes);
             return bytes.toByteArray();
-        } catch (ZipException e) {
+        } catch (ZipException | EOFException e) {
             throw notABackup(backup, e);
         }
     }
@@ -82,7 +83,7 @@ public final class Backups {
                 PrivateFiles.write(folder.resolve(Label.FILE), file -> Files.write(file, label));
                 Files.move(draft, data.store(), ATOMIC_MOVE);
                 PrivateFiles.sync(folder);
-            } catch (ZipException | StoreException e) {
+            } catch (ZipException | EOFException | StoreException e) {
                 throw notABackup(backup, e);
             } finally {
                 data.emptyScratch();
@@ -122,9 +123,9 @@ public final class Backups {
     }
 
     private static IOException notABackup(Path backup, Exception cause) {
-        return new IOException(
-                backup + " is not a whole backup: "
-                        + Objects.requireNonNullElse(cause.getCause(), cause).getMessage(),
-                cause);
+        String reason = cause instanceof EOFException
+                ? "it ends too soon"
+                : Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
+        return new IOException(backup + " is not a whole backup: " + reason, cause);
     }
 }

@@ -1,5 +1,8 @@
 package org.crosswalk.host.rocks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +94,11 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
                 throw StoreException.lostWrites();
             }
             return BatchLog.readAfter(folder, lastFlushed(found, tuning));
+        } catch (RocksDBException e) {
+            // CURRENT has no checksum, so RocksDB takes a wrong name in it for a fault of the disk.
+            String manifest =
+                    Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+            throw new File(folder.toFile(), manifest).isFile() ? StoreException.of(e) : StoreException.damaged(e);
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +16,8 @@ import java.util.zip.CRC32C;
  * A checksum for each page of the copy and of its write-ahead log, since SQLite has none and would serve a flipped bit.
  * {@link CheckedFiles} notes them as SQLite writes, and compares them as it reads.
  *
- * <p>Those of the log are never saved: SQLite checks a log that it finds at a start. Those of the file are saved after a whole
- * checkpoint. Until then the log has every page that differs from them, and SQLite reads it there.
+ * <p>Those of the file are put beside it when it is closed and synced, which <i>seals</i> it. A file without that seal may have
+ * lost any of its writes.
  */
 final class Checksums {
     static final int PAGE_BYTES = 4096;
@@ -27,7 +28,7 @@ final class Checksums {
     final Sums ofFile = new Sums();
     final Sums ofLog = new Sums();
 
-    private final Path saved;
+    private final Path seal;
     private long savedStep = SqliteWriter.UNFINISHED;
 
     /** The checksums of one file's pages, by their place in it. */
@@ -67,12 +68,28 @@ final class Checksums {
     }
 
     Checksums(Path file) {
-        saved = file.resolveSibling(file.getFileName() + SUFFIX);
+        seal = file.resolveSibling(file.getFileName() + SUFFIX);
     }
 
-    /** Begins again from those that are saved, if any are. No connection may be open. */
-    void load() throws IOException {
-        ByteBuffer bytes = ByteBuffer.wrap(Files.exists(saved) ? Files.readAllBytes(saved) : new byte[0]);
+    /** Begins again from those of the seal, and breaks it. Returns whether there was one. No connection may be open. */
+    boolean unseal() throws IOException {
+        decode(Files.exists(seal) ? Files.readAllBytes(seal) : new byte[0]);
+        // Writing in place needs no room on the disk.
+        try (RandomAccessFile broken = new RandomAccessFile(seal.toFile(), "rw")) {
+            broken.writeLong(SqliteWriter.UNFINISHED);
+            broken.setLength(Long.BYTES);
+            broken.getFD().sync();
+        }
+        return savedStep >= 0;
+    }
+
+    /** For when the disk has all of this step in the file. */
+    void seal(long step) throws IOException {
+        Files.write(seal, encode(step), CREATE, WRITE, SYNC);
+    }
+
+    void decode(byte[] encoded) {
+        ByteBuffer bytes = ByteBuffer.wrap(encoded);
         savedStep = bytes.remaining() < Long.BYTES ? SqliteWriter.UNFINISHED : bytes.getLong();
         int[] sums = new int[bytes.remaining() / Integer.BYTES];
         bytes.asIntBuffer().get(sums);
@@ -80,13 +97,11 @@ final class Checksums {
         ofLog.replace(new int[0]);
     }
 
-    /** For when a checkpoint has put all of this step into the file. */
-    void save(long step) throws IOException {
+    byte[] encode(long step) {
         int[] sums = ofFile.all();
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + sums.length * Integer.BYTES);
         bytes.putLong(step).asIntBuffer().put(sums);
-        Files.write(saved, bytes.array(), CREATE, WRITE, SYNC);
-        savedStep = step;
+        return bytes.array();
     }
 
     /** A copy that shows an earlier step than this has half of a damaged log laid over newer pages. */

@@ -26,6 +26,7 @@ final class Follower implements Runnable {
     private final Feed feed;
     private final Backlog backlog;
     private final ReaderPool readers;
+    private final SavedCopy saved;
 
     private @Nullable SqliteWriter copy;
 
@@ -37,8 +38,6 @@ final class Follower implements Runnable {
 
     /** The engine had no step at the start, so empty tables are a right copy of step 0. */
     private boolean startsEmpty;
-
-    private volatile long durable;
 
     /** When a query that came as the present rebuild began gives up. */
     private volatile @Nullable Deadline rebuildDue;
@@ -53,6 +52,7 @@ final class Follower implements Runnable {
         this.feed = feed;
         this.backlog = backlog;
         this.readers = readers;
+        saved = new SavedCopy(file);
     }
 
     /**
@@ -60,10 +60,13 @@ final class Follower implements Runnable {
      * of steps that it lost would look like a copy of the new ones.
      */
     void adopt(long lastStep) throws IOException {
+        if (!readers.checksums.unseal()) {
+            SqliteWriter.delete(file);
+            saved.restore(readers.checksums);
+        }
         try {
             if (Files.exists(file)) {
-                readers.checksums.load();
-                applied = copy().adapt(peer, series);
+                applied = copy().adapt(peer, series, readers.checksums.savedStep());
             }
         } catch (SQLException e) {
             warn("the copy of the tables cannot be read, and will be rebuilt", e);
@@ -84,7 +87,21 @@ final class Follower implements Runnable {
     }
 
     long durableStep() {
-        return durable;
+        return saved.step();
+    }
+
+    /** Once the thread has ended, lets the next start go on from the file and not from the saved copy. */
+    void seal() {
+        // A log is left if a query was still running, or the disk is full.
+        if (Files.exists(file) && !Files.exists(SqliteWriter.logOf(file))) {
+            try {
+                PrivateFiles.syncAll(
+                        file.toAbsolutePath().resolveSibling(""), List.of(String.valueOf(file.getFileName())));
+                readers.checksums.seal(shownAt(applied));
+            } catch (IOException e) {
+                warn("the copy of the tables could not be synced", e);
+            }
+        }
     }
 
     @Override
@@ -106,9 +123,10 @@ final class Follower implements Runnable {
                 rebuild();
                 catchUp(work);
             }
-            if (work.sync() && applied >= wholeFrom && copy().checkpoint()) {
-                durable = applied;
-            } else if (durable < applied || applied < wholeFrom) {
+            if (work.sync() && applied >= wholeFrom && saved.isDue(applied) && copy().checkpoint()) {
+                saved.begin(applied, readers.checksums);
+            }
+            if (saved.step() < applied || applied < wholeFrom) {
                 backlog.planSync();
             }
         } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
@@ -159,6 +177,7 @@ final class Follower implements Runnable {
     private void apply(List<Step> steps) throws SQLException, IOException, InterruptedException {
         copy().begin();
         for (Step step : steps) {
+            saved.noteChanges(Math.max(step.size(), step.weight()));
             copy().write(step.changes());
             if (step.isInParts()) {
                 writeParts(step);
@@ -179,29 +198,25 @@ final class Follower implements Runnable {
     }
 
     private void boundLog() throws SQLException, IOException, InterruptedException {
-        if (!copy().logIsLong()) {
+        if (!copy().logIsLong() || saved.isSaving()) {
             readers.endDrain();
         } else if (readers.drain()) {
             readers.pause();
             try {
-                durable = copy().checkpoint() && applied >= wholeFrom ? applied : durable;
+                copy().checkpoint();
             } finally {
                 readers.resume();
             }
         }
     }
 
-    private void commit(long step) throws SQLException, IOException {
+    private void commit(long step) throws SQLException {
         long shown = shownAt(step);
+        copy().allowCheckpoints(!saved.isSaving());
         copy().commit(shown);
         applied = step;
         rebuildDue = shown == SqliteWriter.UNFINISHED ? rebuildDue : null;
-        try {
-            // Before the waiting queries start, which would keep the log from being emptied.
-            copy().checkpointIfDue();
-        } finally {
-            backlog.reached(shown);
-        }
+        backlog.reached(shown);
     }
 
     private void rebuild() throws SQLException, IOException, InterruptedException {
@@ -210,6 +225,7 @@ final class Follower implements Runnable {
         readers.pause();
         try {
             discard();
+            copy().allowCheckpoints(true);
             copy().createTables(peer, series);
         } finally {
             readers.resume();
@@ -234,7 +250,6 @@ final class Follower implements Runnable {
             copy().begin();
             copy().write(page);
             copy().commit(SqliteWriter.UNFINISHED);
-            copy().checkpointIfDue();
             page = feed.rows(table, page.getLast().key(), PAGE_ROWS);
         }
     }
@@ -246,12 +261,15 @@ final class Follower implements Runnable {
         return copy;
     }
 
+    /** Removes the files for good: one that came back after a power cut could pass for current. */
     private void discard() throws IOException {
         closeCopy();
         applied = SqliteWriter.UNFINISHED;
-        PrivateFiles.createFolder(file.resolveSibling(""));
+        Path folder = PrivateFiles.createFolder(file.toAbsolutePath().resolveSibling(""));
         SqliteWriter.delete(file);
-        readers.checksums.load();
+        saved.delete();
+        PrivateFiles.sync(folder);
+        readers.checksums.decode(new byte[0]);
     }
 
     private boolean isDiskFull() {
@@ -263,6 +281,7 @@ final class Follower implements Runnable {
     }
 
     private void closeCopy(boolean staysReadable) {
+        saved.stop();
         try {
             if (staysReadable) {
                 readers.holdOpen();
@@ -272,7 +291,7 @@ final class Follower implements Runnable {
             if (copy != null) {
                 copy.close();
             }
-        } catch (SQLException | IOException e) {
+        } catch (SQLException e) {
             warn("the copy of the tables could not be closed", e);
         }
         copy = null;

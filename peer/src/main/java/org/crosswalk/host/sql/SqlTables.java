@@ -159,6 +159,7 @@ public final class SqlTables implements AutoCloseable {
         thread.interrupt();
         try {
             thread.join();
+            follower.seal();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

@@ -1,7 +1,6 @@
 package org.crosswalk.host.sql;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,38 +31,38 @@ final class SqliteWriter implements AutoCloseable {
 
     private static final long LOG_BYTES = 8 << 20;
 
+    /** A short log is written over again and again, and so seldom leaves the page cache. */
+    private static final int CHECKPOINT_AT_PAGES = 500;
+
     /** Past this, queries no longer put a checkpoint off. */
     private static final long LONG_LOG_BYTES = 4 * LOG_BYTES;
 
     private final Connection connection;
-    private final Checksums checksums;
     private final Path log;
     private final Map<String, PreparedStatement> puts = new HashMap<>();
     private final Map<String, PreparedStatement> removes = new HashMap<>();
 
-    private long checkpointAtBytes = LOG_BYTES;
+    private boolean makesCheckpoints;
 
     SqliteWriter(Path file, Checksums checksums) throws SQLException {
-        this.checksums = checksums;
-        log = file.resolveSibling(file.getFileName() + "-wal");
+        log = logOf(file);
         SQLiteConfig config = new SQLiteConfig();
         config.setPageSize(Checksums.PAGE_BYTES);
         config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-        // With a write-ahead log this syncs only at checkpoints. A power cut loses commits, but tears none.
-        config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
+        // After a crash the file is replaced by the saved copy.
+        config.setSynchronous(SQLiteConfig.SynchronousMode.OFF);
         config.setJournalSizeLimit((int) LOG_BYTES);
         config.setGetGeneratedKeys(false);
-        // The checksums must be saved after each checkpoint, so SQLite makes none by itself.
         connection = Sqlite.open(file, checksums, config, "wal_autocheckpoint = 0", "cache_size = -2048");
     }
 
-    /** Removes the file for good: one that came back after a power cut could pass for current. */
+    static Path logOf(Path file) {
+        return file.resolveSibling(file.getFileName() + "-wal");
+    }
+
     static void delete(Path file) throws IOException {
-        for (String suffix : List.of("", "-wal", "-shm", Checksums.SUFFIX)) {
+        for (String suffix : List.of("", "-wal", "-shm")) {
             Files.deleteIfExists(file.resolveSibling(file.getFileName() + suffix));
-        }
-        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().getParent())) {
-            folder.force(true);
         }
     }
 
@@ -80,9 +79,9 @@ final class SqliteWriter implements AutoCloseable {
     }
 
     /** Gives it what the schema has gained. Returns the step that it shows, or {@link #UNFINISHED} if it is a copy of something else. */
-    long adapt(Peer peer, long series) throws SQLException, IOException {
-        List<String> layout = texts("SELECT layout FROM progress WHERE step >= " + Math.max(0, checksums.savedStep())
-                + " AND series = " + series);
+    long adapt(Peer peer, long series, long leastStep) throws SQLException {
+        List<String> layout = texts(
+                "SELECT layout FROM progress WHERE step >= " + Math.max(0, leastStep) + " AND series = " + series);
         if (layout.isEmpty() || !Layout.canGrowInto(layout.getFirst(), peer)) {
             return UNFINISHED;
         }
@@ -142,7 +141,7 @@ final class SqliteWriter implements AutoCloseable {
         }
     }
 
-    void createTables(Peer peer, long series) throws SQLException, IOException {
+    void createTables(Peer peer, long series) throws SQLException {
         connection.setAutoCommit(false);
         for (Table table : peer.tables().values()) {
             Sqlite.execute(connection, Layout.createTable(table));
@@ -151,7 +150,6 @@ final class SqliteWriter implements AutoCloseable {
         Sqlite.execute(connection, "INSERT INTO progress (series) VALUES (" + series + ")");
         noteLayout(peer);
         commit(UNFINISHED);
-        checkpoint();
     }
 
     void createIndexes(Table table) throws SQLException {
@@ -183,10 +181,11 @@ final class SqliteWriter implements AutoCloseable {
         connection.setAutoCommit(true);
     }
 
-    /** It is no part of a commit, which stands even if this fails for want of room. */
-    void checkpointIfDue() throws SQLException, IOException {
-        if (Files.size(log) > checkpointAtBytes) {
-            checkpoint();
+    /** Says whether a commit may end with a checkpoint. The commit stands even if that fails for want of room. */
+    void allowCheckpoints(boolean allowed) throws SQLException {
+        if (allowed != makesCheckpoints) {
+            Sqlite.execute(connection, "PRAGMA wal_autocheckpoint = " + (allowed ? CHECKPOINT_AT_PAGES : 0));
+            makesCheckpoints = allowed;
         }
     }
 
@@ -194,36 +193,17 @@ final class SqliteWriter implements AutoCloseable {
         return Files.size(log) > LONG_LOG_BYTES;
     }
 
-    /** Whether every commit is now on the disk, which a query on an older snapshot can prevent. */
-    boolean checkpoint() throws SQLException, IOException {
-        boolean isComplete = checkpoint("PASSIVE");
-        if (isComplete) {
-            checksums.save(step());
-            // If a log that was moved stayed, damage to it would cost the whole copy.
-            Sqlite.execute(connection, "PRAGMA busy_timeout = 0");
-            checkpoint("TRUNCATE");
-            Sqlite.execute(connection, "PRAGMA busy_timeout = 3000");
-        }
-        checkpointAtBytes = Files.size(log) + LOG_BYTES;
-        return isComplete;
-    }
-
-    private boolean checkpoint(String mode) throws SQLException {
+    /** Whether every commit is now in the file, which a query on an older snapshot can prevent. */
+    boolean checkpoint() throws SQLException {
         try (Statement statement = connection.createStatement();
-                ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + mode + ")")) {
+                ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(PASSIVE)")) {
             return row.next() && row.getInt("busy") == 0 && row.getInt("log") == row.getInt("checkpointed");
         }
     }
 
-    /** Rolls back what is not committed. */
+    /** Rolls back what is not committed. The last connection to close moves the log into the file, and deletes it. */
     @Override
-    public void close() throws SQLException, IOException {
-        try (connection) {
-            if (!connection.getAutoCommit()) {
-                Sqlite.execute(connection, "ROLLBACK");
-            }
-            // Otherwise closing would make one that the checksums miss.
-            checkpoint();
-        }
+    public void close() throws SQLException {
+        connection.close();
     }
 }

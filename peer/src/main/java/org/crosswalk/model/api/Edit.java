@@ -3,6 +3,7 @@ package org.crosswalk.model.api;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
@@ -37,10 +38,27 @@ public sealed interface Edit {
      *
      * @param cells null if the row is to be absent
      * @param orMerge nothing is refused, but the edits of that row do not override what their author has not seen
+     * @param recognisedBy unless it is null, the row must still be the one that had these values, and not a later one under its key
      */
-    record Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells, boolean orMerge) implements Edit {
+    record Expect(
+            Table table,
+            List<Value> key,
+            @Nullable Map<Integer, Value> cells,
+            boolean orMerge,
+            @Nullable Map<Integer, Value> recognisedBy)
+            implements Edit {
         public Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) {
-            this(table, key, cells, false);
+            this(table, key, cells, false, null);
+        }
+
+        /** The same with its cells in another form. */
+        public Expect as(Table otherTable, List<Value> otherKey, UnaryOperator<Map<Integer, Value>> form) {
+            return new Expect(
+                    otherTable,
+                    otherKey,
+                    cells == null ? null : form.apply(cells),
+                    orMerge,
+                    recognisedBy == null ? null : form.apply(recognisedBy));
         }
     }
 
@@ -55,6 +73,25 @@ public sealed interface Edit {
 
     /** Changes nothing, but is kept for the history. The peer adds it after the edits, as it does an {@link Arrival}. */
     record Reason(String text) implements Edit {}
+
+    /**
+     * Changes nothing, and stands after the edits, as a {@link Reason} does.
+     *
+     * @param orHold a broken key that is due to a race with another peer is settled by a hold, and not refused
+     * @param more with true, no other peer shows this or a later transaction until one has come with false
+     */
+    record Terms(boolean orHold, @Nullable Boolean more) implements Edit {
+        public static final Terms USUAL = new Terms(false, null);
+
+        public static Terms in(List<Edit> edits) {
+            return edits.reversed().stream()
+                    .takeWhile(edit -> !(edit instanceof OfRow))
+                    .filter(Terms.class::isInstance)
+                    .map(Terms.class::cast)
+                    .findFirst()
+                    .orElse(USUAL);
+        }
+    }
 
     /** Takes back an own transaction, in one row or, without a table, in all. It is the only edit of its transaction. */
     record Undo(String transaction, @Nullable Table table, List<Value> key) implements Edit {}

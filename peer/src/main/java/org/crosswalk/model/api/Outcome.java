@@ -14,9 +14,14 @@ public sealed interface Outcome {
     /** An id that the peer has made for a column, in the edit at this place of the request. */
     record Generated(int edit, int column, Value value) {}
 
-    /** Nothing changed. The code is the one that the API gives with its 409. */
-    record Refused(String code, String message) implements Outcome {
+    /** Nothing changed. The code is the one that the API gives with its 409, and the edits are the places of those at fault, if it names any. */
+    record Refused(String code, String message, List<Integer> edits) implements Outcome {
         public static final String TOO_LARGE = "too_large";
+        public static final String ROWS_GONE = "rows_gone";
+
+        public Refused(String code, String message) {
+            this(code, message, List.of());
+        }
     }
 
     /** Nothing changed, and the same request may succeed later. */

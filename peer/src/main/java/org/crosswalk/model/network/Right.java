@@ -12,8 +12,12 @@ public record Right(boolean writes, Set<Integer> columns, Expression condition) 
 
     public static final Expression ALWAYS = new Expression.Literal(TRUE);
 
-    /** A condition that is unknown, or cannot be computed, is not met. */
     public boolean isMetBy(Value[] row) {
+        return isMet(condition, row);
+    }
+
+    /** A condition that is unknown, or cannot be computed, is not met. */
+    public static boolean isMet(Expression condition, Value[] row) {
         try {
             return condition.evaluate(row).equals(TRUE);
         } catch (ValueException _) {

@@ -1,41 +1,16 @@
 package org.crosswalk.model.network;
 
-import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 
 /** Restates a network for its stored tables. */
 final class StoredNetwork {
     private StoredNetwork() {}
 
-    static Network of(Network network) {
-        List<Network> editions = network.editions();
-        if (editions.stream()
-                .flatMap(edition -> edition.peers().values().stream())
-                .flatMap(peer -> peer.tables().values().stream())
-                .allMatch(table -> table.storedAs() == null)) {
-            return network;
-        }
-        Network line = alone(editions.getFirst());
-        for (Network next : editions) {
-            if (next.edition() instanceof Edition edition) {
-                line = alone(next).after(line, edition.stamp(), edition.keepsRows());
-            }
-        }
-        return line;
-    }
-
-    private static Network alone(Network edition) {
-        return new Network(
-                new TreeMap<>(Maps.transformValues(edition.peers(), StoredNetwork::peer)),
-                edition.mappings().stream().map(StoredNetwork::mapping).toList());
-    }
-
-    private static Peer peer(Peer peer) {
+    static Peer peer(Peer peer) {
         SequencedMap<String, Table> tables = new LinkedHashMap<>();
         Map<String, Trust.Rules> rules = new HashMap<>();
         Map<String, List<Right>> may = peer.trust().may();
@@ -59,7 +34,7 @@ final class StoredNetwork {
                 new Trust(peer.trust().general(), rules, peer.trust().strictOrder(), may == null ? null : rights));
     }
 
-    private static Mapping mapping(Mapping of) {
+    static Mapping mapping(Mapping of) {
         return new Mapping(
                 of.name(),
                 of.source(),

@@ -2,6 +2,7 @@ package org.crosswalk.tools.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.tools.postgres.Attachment;
 import org.crosswalk.tools.postgres.Database;
 import org.crosswalk.tools.sheet.Progress;
@@ -38,7 +39,8 @@ final class AttachCommand implements Callable<Integer> {
                 new Database(url, System.getenv()),
                 peer.network.folder,
                 peer.name(),
-                new Progress(spec.commandLine().getErr()));
+                new Progress(spec.commandLine().getErr()),
+                RemoteTables.MAX_EDITS);
         if (detaches) {
             attachment.detach();
         } else {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.crosswalk.host.client.Informants;
 import org.crosswalk.host.client.PeerClient;
-import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.process.Applied;
 import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
@@ -20,7 +20,7 @@ final class NetworkArgument {
 
     Network read() {
         if (network == null) {
-            network = NetworkReader.read(folder);
+            network = new Applied(folder).inFolder();
         }
         return network;
     }

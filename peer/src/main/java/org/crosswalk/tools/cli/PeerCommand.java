@@ -24,11 +24,15 @@ final class PeerCommand implements Callable<Integer> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "The peer's own data folder.")
     private Path data;
 
+    /** Given by {@code up}. */
+    @Option(names = "--launched", hidden = true)
+    private boolean isLaunched;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
 
-        Service peer = new Service(network.folder, name, Starter.dataOf(name, data));
+        Service peer = new Service(network.folder, name, Starter.dataOf(name, data), isLaunched);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> close(peer), "shutdown"));
         return peer.run() ? 0 : 1;
     }

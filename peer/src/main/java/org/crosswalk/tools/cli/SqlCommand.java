@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.sql.syntax.Script;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.crosswalk.tools.shell.StatementResult;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,18 +50,18 @@ final class SqlCommand implements Callable<Integer> {
         RemoteTables remote = peer.tables().because(reason);
         Console console = System.console();
         if (sql == null && console != null && console.isTerminal()) {
-            Session session = new Session(remote);
+            ShellSession session = new ShellSession(remote);
             new SqlShell(remote.peer(), session, statement -> run(session, statement)).run();
         } else {
             runScript(
-                    Session.ofScript(remote),
+                    ShellSession.ofScript(remote),
                     Script.of(sql == null ? standardInput() : checked(sql)).statements());
         }
         return 0;
     }
 
     /** Stops at the first failure. */
-    private void runScript(Session session, List<Script.Statement> statements) throws IOException {
+    private void runScript(ShellSession session, List<Script.Statement> statements) throws IOException {
         for (int i = 0; i < statements.size(); i++) {
             Script.Statement statement = statements.get(i);
             try {
@@ -78,7 +78,7 @@ final class SqlCommand implements Callable<Integer> {
         }
     }
 
-    private void run(Session session, String statement) throws IOException {
+    private void run(ShellSession session, String statement) throws IOException {
         StatementResult effect = session.run(statement);
         if (effect.rows() != null) {
             format.print(effect.rows(), spec.commandLine().getOut());

@@ -8,7 +8,7 @@ import java.io.PrintWriter;
 import org.crosswalk.host.sql.syntax.Script;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
@@ -18,7 +18,7 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** The prompt of {@code crosswalk sql}. It keeps its history in memory only, since statements name students. */
-record SqlShell(Peer peer, Session session, Runner runner) {
+record SqlShell(Peer peer, ShellSession session, Runner runner) {
     private static final String HELP =
             "End a statement with a semicolon. .tables lists the tables, and .quit or Ctrl-D leaves.";
 

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.StatusSurvey;
 import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.Lifetime;
 import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.model.api.Status;
@@ -24,6 +25,12 @@ import picocli.CommandLine.Spec;
 /** {@code crosswalk status}. */
 @Command(name = "status", description = "Shows the state of every peer in one table, and fails unless all are ready.")
 final class StatusCommand implements Callable<Integer> {
+    private static final String ON_WITHHELD_ROWS = """
+
+            A mapping withholds a row that would come back to its table under another key, or make further rows without end.
+            Nothing that was entered is lost. If you miss a row, change the mappings of that cycle, which `crosswalk check` names.
+            See "Cycles that would not end" in docs/meaning.md.""";
+
     @Spec
     private CommandSpec spec;
 
@@ -37,7 +44,12 @@ final class StatusCommand implements Callable<Integer> {
         var attachments = StatusSurvey.each(sweep.statuses().keySet(), peer -> attachment(definition.peer(peer)));
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("peer", "state", "links", "backlog", "held", "placeholders", "on one disk", "notes"));
-        for (String peer : network.read().peers().keySet()) {
+        boolean isBundle = new Issuer(network.folder, definition).isBundle();
+        List<String> peers = definition.peers().keySet().stream()
+                .filter(peer ->
+                        !isBundle || Credentials.of(network.folder, peer).exist())
+                .toList();
+        for (String peer : peers) {
             Status status = sweep.statuses().get(peer);
             String problem = sweep.problems().getOrDefault(peer, "");
             String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
@@ -47,8 +59,12 @@ final class StatusCommand implements Callable<Integer> {
                             : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
+        if (sweep.statuses().values().stream()
+                .anyMatch(status -> !status.stopped().isEmpty())) {
+            spec.commandLine().getOut().println(ON_WITHHELD_ROWS);
+        }
         boolean allReady = reportCertificates()
-                && sweep.problems().isEmpty()
+                && sweep.problems().keySet().stream().noneMatch(peers::contains)
                 && attachments.values().stream().flatMap(Optional::stream).allMatch(report -> report.problem() == null)
                 && sweep.statuses().values().stream()
                         .allMatch(status -> status.state().equals("ready"));
@@ -105,7 +121,7 @@ final class StatusCommand implements Callable<Integer> {
         note(notes, "older definition at", behind(status, sweep));
         note(notes, "newer definition at", status.ahead());
         note(notes, "no link to", status.offline() ? List.of() : down);
-        note(notes, "chase stopped at", status.stopped());
+        note(notes, "chase stopped: rows are withheld by", status.stopped());
         return List.of(
                 status.peer(),
                 status.offline() ? status.state() + ", offline" : status.state(),

@@ -53,8 +53,8 @@ final class UpCommand implements Callable<Integer> {
         if (!launch.warning().isEmpty()) {
             err.println("crosswalk: " + launch.warning());
         }
-        List<String> elsewhere = elsewhere(launch.network());
-        if (only == null && !elsewhere.isEmpty()) {
+        List<String> elsewhere = only == null ? elsewhere(launch.network()) : List.of();
+        if (!elsewhere.isEmpty()) {
             err.println("These have been given bundles, and start here only if --only names them: "
                     + Columns.some(elsewhere, 10));
         }

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Collection;
 import org.crosswalk.host.process.Applied;
+import org.crosswalk.host.process.UptakeReceipt;
 
 /** Waits until the peers that run from a folder have taken up its applied definition, and says where each stands. */
 final class UptakeWatch {
@@ -27,7 +28,7 @@ final class UptakeWatch {
                 Thread.sleep(POLL);
             }
             String version = applied.version();
-            Applied.Receipt receipt = applied.receipt(peer);
+            UptakeReceipt receipt = applied.receipt(peer);
             if (receipt == null) {
                 standings.put(
                         "Not run from this folder; if from a bundle, copy peers/ and mappings/ into it and apply there",
@@ -36,6 +37,9 @@ final class UptakeWatch {
                 standings.put("Stopped, and will take it up when started", peer);
             } else if (receipt.version().equals(version) && receipt.problem().isEmpty()) {
                 standings.put("Running the new definition", peer);
+            } else if (receipt.isOfAnotherFolderThan(applied.folder())) {
+                hasFailed = true;
+                standings.put("Running from " + receipt.folder() + ", so make the change there instead", peer);
             } else {
                 hasFailed = true;
                 standings.put(

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds what PostgreSQL lacks of the peer's tables: from the stream of changes, or else by comparing all rows. */
 final class Arrivals implements AutoCloseable {
     private static final int REFUSED_FILLS = 10;
+    private static final int TRIES_WHILE_OTHERS_WAIT = 5;
 
     private final Database database;
     private final Session session;
@@ -23,11 +25,11 @@ final class Arrivals implements AutoCloseable {
     private final Outbox outbox;
     private final PeerWriter sent;
     private final RowWriter writer;
-    private final Holds holds;
+    private final RefusedTransactions holds;
     private final Reporter reporter;
     private final RemoteTables remote;
     private final Placeholders placeholders;
-    private final PendingSteps pending = new PendingSteps();
+    private final PendingSteps pending;
     private @Nullable PeerChanges stream;
 
     Arrivals(Database database, Outbox outbox, PeerWriter sent, RowWriter writer, Reporter reporter)
@@ -39,8 +41,9 @@ final class Arrivals implements AutoCloseable {
         this.reporter = reporter;
         session = outbox.session();
         installation = outbox.installation();
+        pending = new PendingSteps(2 * PeerChanges.mostRows(installation));
         remote = sent.remote();
-        holds = new Holds(session, installation, "PostgreSQL", reporter);
+        holds = new RefusedTransactions(session, installation, "PostgreSQL", reporter);
         placeholders = new Placeholders(session, sent);
     }
 
@@ -81,12 +84,14 @@ final class Arrivals implements AutoCloseable {
     }
 
     private void follow(PeerChanges changes) throws SQLException, IOException, InterruptedException {
-        Set<RowKey> keys = sent.takeSentKeys();
-        if (keys == null) {
+        Map<RowKey, Boolean> sentKeys = sent.takeSentKeys();
+        if (sentKeys == null) {
             throw new PeerChanges.GapException();
         }
         pending.add(changes.read());
-        keys.removeIf(key -> pending.has(key) || !key.isReal());
+        List<RowKey> keys = sentKeys.keySet().stream()
+                .filter(key -> !pending.has(key) && key.isReal())
+                .toList();
         if (!keys.isEmpty()) {
             var found = new PeerRows(remote).find(keys);
             for (RowKey key : keys) {
@@ -97,8 +102,11 @@ final class Arrivals implements AutoCloseable {
         fillIds(changes);
         if (!pending.isEmpty()) {
             var base = session.findInBases(installation, Collections2.transform(pending.latest(), RowChange::key));
-            List<PeerChanges.Step> steps = pending.changes(key ->
-                    holds.changeOf(key) instanceof RowChange held ? held.appliedTo(base.get(key)) : base.get(key));
+            List<PeerChanges.Step> steps = pending.changes(
+                    key -> holds.changeOf(key) instanceof RowChange held
+                            ? held.appliedTo(base.get(key))
+                            : base.get(key),
+                    key -> sentKeys.getOrDefault(key, false));
             keepEntriesOfThePeer(steps);
             settle(Lists.transform(steps, PeerChanges.Step::rows));
             session.run("UPDATE crosswalk.state SET event = ?, round = round + 1", changes.place());
@@ -188,8 +196,18 @@ final class Arrivals implements AutoCloseable {
                 copy.write(shared, copyOf(shared), Lists.transform(some, row -> row.with(List.of(), null)));
                 addToCopy(copy, shared, some);
             }
-            new Differences(copy, installation, Arrivals::copyOf, this::settlePatiently)
+            // After the first copy the parts share one transaction, since any of the peer's may span them all.
+            boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
+            var _ = new Differences(copy, installation, Arrivals::copyOf, part -> {
+                        settlePatiently(part);
+                        if (isFirst) {
+                            session.commit();
+                        }
+                    })
                     .read("Writing PostgreSQL", reporter);
+            // A row may have been refused for want of a later part.
+            patiently(() -> holds.retry(writer));
+            session.commit();
         }
         pending.add(List.of(new PeerChanges.Step(List.of(), List.of())));
         return changes;
@@ -209,18 +227,28 @@ final class Arrivals implements AutoCloseable {
 
     /** Its rows are parted only to find those that PostgreSQL refuses. */
     private void settlePatiently(List<RowChange> part) throws SQLException, IOException {
-        for (boolean isDone = false; !isDone; ) {
-            try {
-                if (!holds.settle(UUID.randomUUID(), Lists.partition(part, 1), writer)) {
-                    session.commit();
-                    settlePatiently(part.subList(0, part.size() / 2));
-                    settlePatiently(part.subList(part.size() / 2, part.size()));
-                }
-                isDone = true;
-            } catch (RowWriter.BusyException _) {
-                // The commit below lets the application go on.
+        patiently(() -> {
+            if (!holds.settle(UUID.randomUUID(), Lists.partition(part, 1), writer)) {
+                settlePatiently(part.subList(0, part.size() / 2));
+                settlePatiently(part.subList(part.size() / 2, part.size()));
             }
-            session.commit();
+        });
+    }
+
+    /** Waits for an application's lock, but gives all its own up if an application waits for those. */
+    private void patiently(Session.Work<IOException> work) throws SQLException, IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                work.run();
+                return;
+            } catch (RowWriter.BusyException e) {
+                if (tries >= TRIES_WHILE_OTHERS_WAIT
+                        && !session.texts(
+                                        "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
+                                .isEmpty()) {
+                    throw new SQLException("an application has locked a row of a large arrival", e.getSQLState(), e);
+                }
+            }
         }
     }
 

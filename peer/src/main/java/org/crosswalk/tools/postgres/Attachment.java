@@ -16,8 +16,11 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.tools.sheet.Progress;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a database and a peer equal, in rounds. After any failure it starts again from what PostgreSQL has stored. */
-public record Attachment(Database database, Path network, String peer, Progress progress) {
+/** Keeps a database and a peer equal, in rounds. After any failure it starts again from what PostgreSQL has stored.
+ *
+ * @param mostRows more than so many rows go through the heap in parts
+ */
+public record Attachment(Database database, Path network, String peer, Progress progress, int mostRows) {
     private static final Duration ROUND = Duration.ofMillis(200);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final double CHORES_A_SECOND = 0.5;
@@ -54,6 +57,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
             throw new IOException(database + ": " + e.getMessage(), e);
         }
         progress.note("Detached " + database + ".");
+        PeerWriter.endParts(remote);
         var _ = remote.client().send("DELETE", "/v1/attachment", new byte[0]);
     }
 
@@ -68,7 +72,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
         try (Session session = new Session(database);
                 Session marker = new Session(database)) {
             Installation installation = Installation.open(
-                    session, remote.peer(), Files.readString(network.resolve("peers", peer, "schema.sql")));
+                    session, remote.peer(), Files.readString(network.resolve("peers", peer, "schema.sql")), mostRows);
             if (!reporter.hasStarted()
                     && session.texts("SHOW max_slot_wal_keep_size").contains("-1")) {
                 progress.note(
@@ -100,10 +104,10 @@ public record Attachment(Database database, Path network, String peer, Progress 
         // This needs no peer, so the log is freed also while that is away.
         capture.start(reporter);
         capture.takeToSend();
-        Holds heldCommits = new Holds(session, installation, "the peer", reporter);
-        PeerWriter toPeer = new PeerWriter(remote, outbox);
+        RefusedTransactions heldCommits = new RefusedTransactions(session, installation, "the peer", reporter);
+        PeerWriter toPeer = new PeerWriter(remote, outbox, heldCommits);
         Sender sender = new Sender(outbox, toPeer, heldCommits, reporter);
-        RowWriter toDatabase = new RowWriter(session, installation, capture, heldCommits);
+        RowWriter toDatabase = new RowWriter(session, installation, capture, heldCommits, remote);
         RateLimiter chores = RateLimiter.create(CHORES_A_SECOND);
         try (Arrivals arrivals = new Arrivals(database, outbox, toPeer, toDatabase, reporter)) {
             arrivals.resume();

@@ -51,11 +51,14 @@ final class Capture {
         session.run("UPDATE crosswalk.state SET lsn = NULL");
         session.commit();
         slot.create(session);
-        new Differences(session, installation, SharedTable::name, part -> {
+        // A first copy is no commit of anybody's, and other campuses may show it as it comes.
+        boolean isFirst = session.texts("SELECT shape FROM crosswalk.state").isEmpty();
+        int parts = new Differences(session, installation, SharedTable::name, part -> {
                     session.writeBases(RowChange.net(part).values());
                     outbox.add(UUID.randomUUID(), Lists.partition(part, 1));
                 })
                 .read("Reading PostgreSQL", reporter);
+        outbox.setInParts(outbox.isInParts() || (parts > 1 && !isFirst));
         // A table that has been rewritten or truncated meanwhile has looked empty.
         installation.requireSameShape(session);
         session.run("UPDATE crosswalk.state SET lsn = ?, shape = ?", slot.readLsn(), installation.shape());
@@ -162,7 +165,9 @@ final class Capture {
         if (key != null) {
             rows.put(key, row);
             changes.add(
-                    staysPut ? new RowChange(shared, key, old, row) : new RowChange(shared, key, null, row, oldKey));
+                    staysPut
+                            ? new RowChange(shared, key, old, row)
+                            : new RowChange(shared, key, null, row).from(oldKey));
         }
     }
 }

@@ -51,6 +51,9 @@ final class ChangeJson {
             out.writeFieldName("former_key");
             ValueJson.writeKey(out, table, change.formerKey().values());
         }
+        if (change.isReplacement()) {
+            out.writeBooleanField("replaced", true);
+        }
         write(out, "before", table, change.before());
         write(out, "after", table, change.after());
         out.writeEndObject();
@@ -89,7 +92,8 @@ final class ChangeJson {
                 key(shared, change.path("key")),
                 row(shared, change.path("before")),
                 row(shared, change.path(after)),
-                change.has("former_key") ? key(shared, change.path("former_key")) : null);
+                change.has("former_key") ? key(shared, change.path("former_key")) : null,
+                change.has("replaced"));
     }
 
     private static RowKey key(SharedTable shared, JsonNode cells) {

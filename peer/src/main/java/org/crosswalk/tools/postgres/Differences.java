@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
 
 /**
@@ -39,17 +38,22 @@ final class Differences {
     private final Function<SharedTable, String> relation;
     private final Reader reader;
     private final List<RowChange> waiting = new ArrayList<>();
-    private double room = RemoteTables.MAX_EDITS;
+    private final int rowsOfAPart;
+    private double room;
     private long done;
+    private int parts;
 
     Differences(Session session, Installation installation, Function<SharedTable, String> relation, Reader reader) {
         this.session = session;
         this.tables = List.copyOf(installation.tables().values());
         this.relation = relation;
         this.reader = reader;
+        room = installation.mostRows();
+        rowsOfAPart = Math.min(ROWS_A_PART, installation.mostRows());
     }
 
-    void read(String activity, Reporter reporter) throws SQLException, IOException {
+    /** Gives the number of parts. */
+    int read(String activity, Reporter reporter) throws SQLException, IOException {
         Map<SharedTable, Long> deletes = count(Pass.DELETES, tables.reversed());
         Map<SharedTable, Long> others = count(Pass.ROWS, tables);
         long total = Stream.concat(deletes.values().stream(), others.values().stream())
@@ -65,7 +69,9 @@ final class Differences {
         }
         if (!waiting.isEmpty()) {
             reader.read(waiting);
+            parts++;
         }
+        return parts;
     }
 
     /** Leaves out the tables with no differences. */
@@ -141,11 +147,12 @@ final class Differences {
             room -= Math.max(RowChange.weight(change.before()), RowChange.weight(change.after()));
         }
         if (room < 0) {
-            for (List<RowChange> part : Lists.partition(waiting, ROWS_A_PART)) {
+            for (List<RowChange> part : Lists.partition(waiting, rowsOfAPart)) {
                 reader.read(part);
+                parts++;
             }
             waiting.clear();
-            room = ROWS_A_PART - 1;
+            room = rowsOfAPart - 1;
         }
     }
 }

@@ -17,14 +17,17 @@ import org.crosswalk.model.network.Peer;
  * @param ownMark tells the commits of {@code attach} in the log
  * @param shape changes with any statement that may change rows without writing them to the log, and with the peer's columns
  * @param tables by the peer's names, parents first
+ * @param mostRows of a transaction that is sent or written in one piece
  */
-record Installation(String slot, String ownMark, String shape, SequencedMap<String, SharedTable> tables) {
+record Installation(String slot, String ownMark, String shape, SequencedMap<String, SharedTable> tables, int mostRows) {
     private static final String SCHEMA = """
             CREATE SCHEMA IF NOT EXISTS crosswalk;
             CREATE TABLE IF NOT EXISTS crosswalk.state (peer text PRIMARY KEY,
               slot text DEFAULT 'crosswalk_' || md5(gen_random_uuid()::text), own_mark uuid DEFAULT gen_random_uuid(),
               shape text, lsn bigint, event text, round bigint DEFAULT 0, last_dropped text,
               sent_until timestamptz DEFAULT now(), arrived_until timestamptz DEFAULT now());
+            ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false;
+            CREATE TABLE IF NOT EXISTS crosswalk.set_aside (relation regclass, key text, transaction text, cells jsonb);
             CREATE TABLE IF NOT EXISTS crosswalk.outbox (id uuid PRIMARY KEY, batch bigserial, place text DEFAULT '',
               row_count integer, commits text, transaction text, sent bigint, round bigint, since timestamptz);
             CREATE INDEX IF NOT EXISTS outbox_unsent ON crosswalk.outbox (batch) WHERE transaction IS NULL;
@@ -48,7 +51,7 @@ record Installation(String slot, String ownMark, String shape, SequencedMap<Stri
               coalesce(p.relid::oid, to_regclass(name)::oid) r""";
 
     /** Makes what is missing, all or nothing, and keeps any other {@code attach} out while the session lasts. */
-    static Installation open(Session session, Peer peer, String schemaText) throws SQLException {
+    static Installation open(Session session, Peer peer, String schemaText, int mostRows) throws SQLException {
         for (String lack : session.texts(LACKS)) {
             throw new IllegalArgumentException(lack);
         }
@@ -72,7 +75,7 @@ record Installation(String slot, String ownMark, String shape, SequencedMap<Stri
                 + tables.values().stream().map(SharedTable::name).collect(Collectors.joining(", ")));
         String shape = shape(session, tables.values());
         session.commit();
-        return new Installation(state.get(0), state.get(1), shape, tables);
+        return new Installation(state.get(0), state.get(1), shape, tables, mostRows);
     }
 
     static void remove(Session session, Peer peer) throws SQLException {
@@ -131,7 +134,7 @@ record Installation(String slot, String ownMark, String shape, SequencedMap<Stri
         session.run(
                 "TRUNCATE " + tables.values().stream().map(SharedTable::base).collect(Collectors.joining(", ")));
         session.run(
-                "UPDATE crosswalk.state SET lsn = NULL, event = NULL, last_dropped = NULL; TRUNCATE crosswalk.held, crosswalk.outbox");
+                "UPDATE crosswalk.state SET shape = NULL, lsn = NULL, event = NULL, last_dropped = NULL; TRUNCATE crosswalk.held, crosswalk.outbox");
         session.commit();
     }
 

@@ -31,6 +31,15 @@ record Outbox(Session session, Installation installation) {
                 installation);
     }
 
+    /** Whether some of the unsent batches are parts of one commit. */
+    boolean isInParts() throws SQLException {
+        return session.texts("SELECT in_parts FROM crosswalk.state").contains("t");
+    }
+
+    void setInParts(boolean isInParts) throws SQLException {
+        session.run("UPDATE crosswalk.state SET in_parts = ?", isInParts);
+    }
+
     List<Batch> unsent() throws SQLException {
         return batches("transaction IS NULL");
     }

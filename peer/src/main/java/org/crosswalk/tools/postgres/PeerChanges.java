@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The peer's stream of changes. A thread reads it at all times, since the peer keeps only its latest steps. */
 final class PeerChanges implements AutoCloseable {
-    static final int MAX_ROWS = 300_000;
+    /** With its cascades, a transaction of the peer's changes up to so many rows for each edit. */
+    private static final int ROWS_FOR_AN_EDIT = 3;
 
     private static final Duration SILENCE = Duration.ofMinutes(2);
 
@@ -51,6 +52,10 @@ final class PeerChanges implements AutoCloseable {
         place = after;
         stream = client.changes(after);
         reader = Thread.ofPlatform().daemon().name("changes").start(this::readEvents);
+    }
+
+    static int mostRows(Installation installation) {
+        return ROWS_FOR_AN_EDIT * installation.mostRows();
     }
 
     String place() {
@@ -161,7 +166,7 @@ final class PeerChanges implements AutoCloseable {
                                 .iterator())) {
             throw new GapException();
         }
-        if (queuedWeight.addAndGet(weight(row)) > MAX_ROWS) {
+        if (queuedWeight.addAndGet(weight(row)) > mostRows(installation)) {
             throw new GapException();
         }
         return row;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class PendingSteps {
     private final List<PeerChanges.Step> steps = new ArrayList<>();
     private final Map<RowKey, RowChange> latest = new LinkedHashMap<>();
+    private final int mostRows;
     private double weight;
+
+    PendingSteps(int mostRows) {
+        this.mostRows = mostRows;
+    }
 
     void add(List<PeerChanges.Step> more) throws PeerChanges.GapException {
         for (PeerChanges.Step step : more) {
@@ -25,7 +31,7 @@ final class PendingSteps {
                 weight += RowChange.weight(row.after());
             }
         }
-        if (weight > 2 * PeerChanges.MAX_ROWS) {
+        if (weight > mostRows) {
             throw new PeerChanges.GapException();
         }
     }
@@ -57,13 +63,20 @@ final class PendingSteps {
     /**
      * The steps that change something, each from the rows as the one before has left them. The known rows have commits that came
      * after some of the steps, so a cell changes only after the last step in which it had its known value.
+     *
+     * @param isNew whether PostgreSQL has just inserted the known row, so that a removal before the last step was of an earlier one
      */
-    List<PeerChanges.Step> changes(Function<RowKey, @Nullable List<Value>> known) {
+    List<PeerChanges.Step> changes(Function<RowKey, @Nullable List<Value>> known, Predicate<RowKey> isNew) {
         Map<RowKey, RowChange> neighbours = new HashMap<>();
         List<PeerChanges.Step> changed = new ArrayList<>();
         for (PeerChanges.Step step : steps.reversed()) {
             List<RowChange> rows = new ArrayList<>();
             for (RowChange row : step.rows()) {
+                if (row.after() == null
+                        && isNew.test(row.key())
+                        && latest.getOrDefault(row.key(), row).after() != null) {
+                    continue;
+                }
                 RowChange change =
                         row.with(known.apply(row.key()), Placeholders.withStandIns(row.shared(), row.after()));
                 rows.add(neighbours.merge(row.key(), change, PendingSteps::lessKnownCells));

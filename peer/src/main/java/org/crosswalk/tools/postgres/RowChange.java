@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -15,18 +16,24 @@ import org.jspecify.annotations.Nullable;
  * A row before and after, where null is an absent row.
  *
  * @param formerKey of an inserted row that an update has brought here from another key
+ * @param isReplacement the row before was deleted, and the row after is another
  */
 record RowChange(
         SharedTable shared,
         RowKey key,
         @Nullable List<Value> before,
         @Nullable List<Value> after,
-        @Nullable RowKey formerKey) {
+        @Nullable RowKey formerKey,
+        boolean isReplacement) {
     /** A row with more text than this counts as several where memory is bounded. */
     static final double CHARS_OF_A_ROW = 500;
 
+    RowChange {
+        isReplacement &= before != null && after != null;
+    }
+
     RowChange(SharedTable shared, RowKey key, @Nullable List<Value> before, @Nullable List<Value> after) {
-        this(shared, key, before, after, null);
+        this(shared, key, before, after, null, false);
     }
 
     /** One change for each row, from its first state to its last. */
@@ -53,7 +60,8 @@ record RowChange(
     /** What the other side has changed between the two is no part of the result. */
     RowChange then(RowChange later) {
         if (!later.isUpdate() || after == null) {
-            return with(before, later.after).from(later.after == null ? formerKey : later.formerKey);
+            return new RowChange(
+                    shared, key, before, later.after, later.after == null ? formerKey : later.formerKey, true);
         }
         return with(
                 before == null ? null : with(after, before).appliedTo(later.before),
@@ -61,15 +69,27 @@ record RowChange(
     }
 
     RowChange with(@Nullable List<Value> otherBefore, @Nullable List<Value> otherAfter) {
-        return new RowChange(shared, key, otherBefore, otherAfter, formerKey);
+        return new RowChange(shared, key, otherBefore, otherAfter, formerKey, isReplacement);
     }
 
     RowChange from(@Nullable RowKey other) {
-        return new RowChange(shared, key, before, after, other);
+        return new RowChange(shared, key, before, after, other, isReplacement);
+    }
+
+    /** A replacement as an update. */
+    RowChange inPlace() {
+        return new RowChange(shared, key, before, after, formerKey, false);
+    }
+
+    /** A replacement as a delete and an insert. */
+    Stream<RowChange> halves() {
+        return isReplacement
+                ? Stream.of(new RowChange(shared, key, before, null), new RowChange(shared, key, null, after))
+                : Stream.of(this);
     }
 
     boolean isUpdate() {
-        return before != null && after != null;
+        return before != null && after != null && !isReplacement;
     }
 
     /** Whether it gives a placeholder an id. */
@@ -79,13 +99,13 @@ record RowChange(
     }
 
     boolean isEmpty() {
-        return Objects.equals(before, after);
+        return !isReplacement && Objects.equals(before, after);
     }
 
     /** None, unless it is an update. */
     List<Integer> changedColumns() {
         List<Integer> columns = new ArrayList<>();
-        if (before != null && after != null) {
+        if (before != null && after != null && !isReplacement) {
             for (int i = 0; i < after.size(); i++) {
                 if (!after.get(i).equals(before.get(i))) {
                     columns.add(i);
@@ -98,7 +118,7 @@ record RowChange(
     /** An update sets only the cells that it changes, and brings no row back. */
     @Nullable
     List<Value> appliedTo(@Nullable List<Value> row) {
-        if (before == null || after == null) {
+        if (before == null || after == null || isReplacement) {
             return after;
         }
         if (row == null) {

@@ -1,6 +1,7 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,11 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the peer's changes to the tables and their bases, around what the applications have written and the peer has not taken. */
-final class RowWriter implements Holds.Side {
+final class RowWriter implements RefusedTransactions.Side {
     /** Far below the default deadlock_timeout, so that in a deadlock the application goes on. */
     private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
 
@@ -27,20 +29,28 @@ final class RowWriter implements Holds.Side {
     private final Session session;
     private final Installation installation;
     private final Capture capture;
-    private final Holds heldCommits;
+    private final RefusedTransactions heldCommits;
     private final ForeignKeys foreignKeys;
+    private final UnsharedValues unshared;
 
-    RowWriter(Session session, Installation installation, Capture capture, Holds heldCommits) throws SQLException {
+    RowWriter(
+            Session session,
+            Installation installation,
+            Capture capture,
+            RefusedTransactions heldCommits,
+            RemoteTables remote)
+            throws SQLException {
         this.session = session;
         this.installation = installation;
         this.capture = capture;
         this.heldCommits = heldCommits;
+        unshared = new UnsharedValues(session, installation, remote);
         foreignKeys = new ForeignKeys(session, installation);
     }
 
     /** Once the rows are locked and the log is read to its end, they are equal to their bases. */
     @Override
-    public Optional<String> apply(UUID id, Collection<RowChange> all) throws SQLException {
+    public Optional<String> apply(UUID id, Collection<RowChange> all) throws SQLException, IOException {
         List<RowChange> changes =
                 all.stream().filter(change -> !change.isEmpty()).toList();
         for (RowChange change : changes) {
@@ -61,7 +71,7 @@ final class RowWriter implements Holds.Side {
         return attempt(() -> write(changes));
     }
 
-    private Optional<String> attempt(Session.Work work) throws SQLException {
+    private Optional<String> attempt(Session.Work<IOException> work) throws SQLException, IOException {
         try {
             return session.attempt(work).map(SQLException::getMessage);
         } catch (SQLException e) {
@@ -79,31 +89,38 @@ final class RowWriter implements Holds.Side {
         }
     }
 
-    private void write(List<RowChange> arrivals) throws SQLException {
+    private void write(List<RowChange> arrivals) throws SQLException, IOException {
         var base = session.findInBases(installation, Lists.transform(arrivals, RowChange::key));
         Map<String, String> defaults = new HashMap<>();
         List<RowChange> changes = new ArrayList<>();
         for (RowChange arrival : arrivals) {
             List<Value> present = base.get(arrival.key());
-            List<Value> row = arrival.appliedTo(present);
-            row = keeping(heldCommits.changeOf(arrival.key()), present, row);
-            row = keeping(capture.unsent(arrival.key()), present, row);
+            RowChange change = arrival.with(present, arrival.appliedTo(present));
+            change = keeping(heldCommits.changeOf(arrival.key()), change);
+            change = keeping(capture.unsent(arrival.key()), change);
+            List<Value> row = change.after();
             changes.add(
-                    arrival.with(present, row == null ? null : withDefaults(arrival.shared(), present, row, defaults)));
+                    change.with(present, row == null ? null : withDefaults(arrival.shared(), present, row, defaults)));
         }
         changes.removeIf(RowChange::isEmpty);
         session.writeBases(changes);
         for (List<RowChange> some : RowChange.byTable(changes)) {
-            requireSameKeys(some.getFirst().shared(), some);
-            writeTable(some.getFirst().shared(), some);
+            SharedTable shared = some.getFirst().shared();
+            requireSameKeys(shared, some);
+            unshared.save(shared, some);
+            writeTable(shared, some);
+            unshared.restore(shared, some);
         }
         foreignKeys.check(changes);
     }
 
-    /** The row with what an application's change has left in PostgreSQL. */
-    private static @Nullable List<Value> keeping(
-            @Nullable RowChange own, @Nullable List<Value> present, @Nullable List<Value> row) {
-        return own == null ? row : own.isUpdate() ? own.appliedTo(row) : present;
+    /** An arrival with what an application's change has left in PostgreSQL. An update does not pass to another row under its key. */
+    private static RowChange keeping(@Nullable RowChange own, RowChange arrival) {
+        if (own == null || (own.isUpdate() && arrival.isReplacement())) {
+            return arrival;
+        }
+        return arrival.inPlace()
+                .with(arrival.before(), own.isUpdate() ? own.appliedTo(arrival.after()) : arrival.before());
     }
 
     /** A default such as now() stands in for a placeholder once, and then stays. */

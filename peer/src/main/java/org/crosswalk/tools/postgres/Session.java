@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Iterables;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -25,8 +24,8 @@ final class Session implements AutoCloseable {
         void read(ResultSet row) throws SQLException;
     }
 
-    interface Work {
-        void run() throws SQLException;
+    interface Work<E extends Exception> {
+        void run() throws SQLException, E;
     }
 
     interface WorkOn<T> {
@@ -115,7 +114,7 @@ final class Session implements AutoCloseable {
     }
 
     /** Takes the work back if it fails, and gives a refusal where it throws any other failure. */
-    Optional<SQLException> attempt(Work work) throws SQLException {
+    <E extends Exception> Optional<SQLException> attempt(Work<E> work) throws SQLException, E {
         run("SAVEPOINT attempt");
         try {
             work.run();
@@ -191,7 +190,10 @@ final class Session implements AutoCloseable {
         List<List<Value>> deleted = new ArrayList<>();
         Map<List<Integer>, List<List<Value>>> updated = new HashMap<>();
         List<List<Value>> inserted = new ArrayList<>();
-        for (RowChange change : Iterables.filter(changes, change -> !change.isEmpty())) {
+        for (RowChange change : changes.stream()
+                .filter(change -> !change.isEmpty())
+                .flatMap(RowChange::halves)
+                .toList()) {
             if (change.after() == null) {
                 deleted.add(change.key().values());
             } else if (change.before() == null) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.model.network.Table;
@@ -27,15 +28,32 @@ import org.jspecify.annotations.Nullable;
  * @param columns in the peer's order
  */
 record SharedTable(Table table, long oid, String name, List<Column> columns) {
+    /** The types in which PostgreSQL spells a value just as it came. */
+    private static final Pattern EXACT_TYPES =
+            Pattern.compile("smallint|integer|bigint|boolean|date|text|(numeric|character varying|timestamp with).*");
+
+    private static final int CHARS_OF_A_SHORT_TEXT = 200;
+
     /**
      * @param castType without a size, since a cast would cut what an assignment refuses
      * @param generator its default, if that is not a constant
+     * @param isExact PostgreSQL neither spells its values otherwise than the peer, nor makes any up
      */
     record Column(
             String name,
             String type,
             String castType,
-            @Nullable String generator) {}
+            @Nullable String generator,
+            boolean isExact) {
+        Column(String name, String type, String castType, @Nullable String generator) {
+            this(
+                    name,
+                    type,
+                    castType,
+                    generator,
+                    generator == null && EXACT_TYPES.matcher(type).matches());
+        }
+    }
 
     /** The table of the rows as they were when last exchanged. */
     String base() {
@@ -62,6 +80,14 @@ record SharedTable(Table table, long oid, String name, List<Column> columns) {
         Map<Integer, Value> cells = new LinkedHashMap<>();
         IntStream.range(0, row.size()).filter(isWanted).forEach(column -> cells.put(column, row.get(column)));
         return cells;
+    }
+
+    /** Whether the peer can recognise a row by this value. An empty text may stand in for a placeholder. */
+    boolean tellsRowsApart(int column, Value value) {
+        return columns.get(column).isExact()
+                && !key().contains(column)
+                && !(value instanceof Value.Text(String text)
+                        && (text.isEmpty() || text.length() > CHARS_OF_A_SHORT_TEXT));
     }
 
     String describe(RowKey row) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -156,7 +155,7 @@ final class Slot implements AutoCloseable {
                 case 'T' -> throw new GapException("a table was truncated");
                 default -> {}
             }
-            if (weight > RemoteTables.MAX_EDITS) {
+            if (weight > installation.mostRows()) {
                 throw new GapException("a commit is too large for one transaction of the peer's");
             }
         }

@@ -53,7 +53,7 @@ public final class CheckedSheet {
             Path file, RemoteTables remote, String table, SheetOptions options, long fromLine, Progress progress)
             throws IOException {
         CheckedSheet sheet = new CheckedSheet(
-                file, Layout.of(file, remote.table(table), remote.peer().tables(), options), fromLine, progress);
+                file, SheetLayout.of(file, remote.table(table), remote.peer().tables(), options), fromLine, progress);
         List<String> problems = new ArrayList<>();
         for (ParentIds parent : sheet.parents) {
             parent.find(remote).limit(MAX_PROBLEMS).forEach(problems::add);
@@ -64,7 +64,7 @@ public final class CheckedSheet {
         return sheet;
     }
 
-    CheckedSheet(Path file, Layout layout, long fromLine, Progress progress) throws IOException {
+    CheckedSheet(Path file, SheetLayout layout, long fromLine, Progress progress) throws IOException {
         this.fromLine = fromLine;
         this.file = file;
         table = layout.keyed();

@@ -143,17 +143,14 @@ final class Pending {
     }
 
     private Edit withinRights(Edit edit) {
-        return edit instanceof Edit.Expect(var table, var key, var cells, var orMerge)
-                        && cells != null
-                        && readable.get(table.name()) instanceof List<String> names
-                ? new Edit.Expect(
-                        table,
-                        key,
-                        Maps.filterKeys(
+        return edit instanceof Edit.Expect expect && readable.get(expect.table().name()) instanceof List<String> names
+                ? expect.as(
+                        expect.table(),
+                        expect.key(),
+                        cells -> Maps.filterKeys(
                                 cells,
                                 column -> names.contains(
-                                        table.columns().get(column).name())),
-                        orMerge)
+                                        expect.table().columns().get(column).name())))
                 : edit;
     }
 

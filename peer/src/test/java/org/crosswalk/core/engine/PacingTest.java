@@ -33,6 +33,19 @@ class PacingTest {
     }
 
     @Test
+    void aWaveIsNotPacedWhileItsLapsHaveCostLessThanOrdinaryWork() {
+        pacing.noteSent(afterRewrites(0, 0), 100);
+        Cause cause = afterRewrites(0, 2);
+        IntStream.range(0, 20).forEach(_ -> pacing.noteRewrite(cause));
+        pacing.noteSent(cause, 99);
+        assertThat(pacing.runsAway(cause)).isFalse();
+        assertThat(pacing.mayJoin(cause)).isFalse();
+
+        pacing.noteSent(cause, 1);
+        assertThat(pacing.runsAway(cause)).isTrue();
+    }
+
+    @Test
     void theManyMessagesOfALateFanOutAreNoLaps() {
         IntStream.range(0, 100).forEach(_ -> pacing.noteRewrite(afterRewrites(0, 1)));
         assertThat(pacing.runsAway(afterRewrites(0, 2))).isFalse();

@@ -53,6 +53,33 @@ class MigrationsTest {
         }
     }
 
+    @Test
+    void shownWavesLeaveTheSpaceOfTheAliases(@TempDir Path folder) throws IOException {
+        NativeLibraries.load();
+        try (RocksStore store = RocksStore.open(folder.resolve("store"))) {
+            Batch batch = new Batch(store);
+            batch.put(Space.ALIAS.key(), Batch.NOTHING);
+            batch.put(Space.ALIAS.key().octet('s').fixed64(1), bytes(1));
+            batch.put(Space.ALIAS.key().number('s').fixed64(2), Batch.NOTHING);
+            Meta meta = new Meta(batch);
+            meta.migrations = 0;
+            meta.save(batch);
+            batch.commit();
+
+            Migrations.run(store);
+
+            assertThat(batch.get(Space.ALIAS.key())).isEmpty();
+            assertThat(batch.get(Space.ALIAS.key().octet('s').fixed64(1))).isEqualTo(bytes(1));
+            assertThat(batch.get(Space.ALIAS.key().number('s').fixed64(2))).isNull();
+            assertThat(batch.get(Space.SHOWN.key().number('s').fixed64(2))).isEmpty();
+        }
+    }
+
+    @Test
+    void noTwoSpacesShareACode() {
+        assertThat(Space.values()).extracting(space -> space.code).doesNotHaveDuplicates();
+    }
+
     private static boolean dies(Store store) {
         try {
             Migrations.run(new OneWrite(store), DOUBLE_THEN_ADD_ONE);

@@ -81,6 +81,8 @@ class DumpTest {
             ALTER TABLE public.t RENAME COLUMN owner TO b => unexpected 'RENAME
             ALTER TABLE public.t DROP COLUMN a, OWNER TO x => unexpected 'DROP
             ALTER TABLE public.t ALTER a TYPE integer => unexpected 'TYPE
+            ALTER TABLE public.t ALTER a SET DATA TYPE text => leave out 'public.'
+            ALTER TABLE public.t RENAME TO u => leave out 'public.'
             ALTER TABLE public.tt ADD UNIQUE (a) => did you mean public.t?
             ALTER TABLE public.t ADD x intger => did you mean INTEGER?
             ALTER TABLE public.t ADD a text => duplicate column a

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +29,7 @@ import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.process.Bundle;
 import org.crosswalk.host.process.TestNetwork;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,6 +148,35 @@ class LinksTest {
         assertThat(System.nanoTime() - endNs).isNegative();
         assertThat(north.frames.take()).containsExactly(1);
         assertThat(System.nanoTime() - endNs).isPositive();
+    }
+
+    @Test
+    void aClientEndsARestAndItsSocketStillCloses() throws Exception {
+        try (Sockets sockets = new Sockets()) {
+            Loop loop = sockets.loop();
+            Peer.Address address = network.peer("north").api();
+            sockets.listen(
+                    address,
+                    channel -> channel.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
+                        @Override
+                        protected void channelRead0(ChannelHandlerContext context, ByteBuf asked) {
+                            var _ = asked.getByte(0) == 0 ? context.close() : context.writeAndFlush(asked.retain());
+                        }
+                    }));
+            Runnable rest =
+                    () -> loop.restUntil(System.nanoTime() + Duration.ofHours(1).toNanos());
+            loop.submit(rest).get();
+            try (Socket client = new Socket(address.host(), address.port())) {
+                client.setSoTimeout(60_000);
+                for (int word = 2; word >= 0; word--) {
+                    client.getOutputStream().write(word);
+                    assertThat(client.getInputStream().read()).isEqualTo(word == 0 ? -1 : word);
+                    if (word > 0) {
+                        loop.submit(rest).get();
+                    }
+                }
+            }
+        }
     }
 
     @Test

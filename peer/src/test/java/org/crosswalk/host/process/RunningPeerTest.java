@@ -182,6 +182,21 @@ class RunningPeerTest {
     }
 
     @Test
+    void theStateGoesStraightFromRecoveringToReady() throws Exception {
+        peers.remove("north").close();
+        south.setOffline(true);
+        PrivateFiles.deleteAll(folder.resolve("data/north"));
+        start("north");
+        List<String> states = new ArrayList<>(List.of(north.status().state()));
+
+        south.setOffline(false);
+        while (!states.getLast().equals("ready")) {
+            states.add(north.status().state());
+        }
+        assertThat(states.stream().distinct()).containsExactly("recovering", "ready");
+    }
+
+    @Test
     void aSecondCopyOfAPeerDoesNotStart() {
         assertThatThrownBy(() -> RunningPeer.start(folder, network, "north", folder.resolve("other")))
                 .hasMessageContaining("cannot listen on 127.0.0.1:");

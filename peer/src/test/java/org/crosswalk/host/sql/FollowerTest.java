@@ -86,6 +86,36 @@ class FollowerTest {
     }
 
     @Test
+    void afterAPowerCutItGoesOnFromWhatWasSavedWhateverBecameOfTheFile(@TempDir Path image) throws Exception {
+        engine.forgotten = writeDurably(students(1, 5000));
+        try (SqlTables tables =
+                new SqlTables(folder, FakeEngine.NORTH, 1, engine.lastStep(), engine, Duration.ofHours(1), LIMIT)) {
+            // The disk gets none of the file's later pages, and all of the latest log.
+            Files.copy(file(), image.resolve("tables.db"));
+            for (int id = 1; id <= 300; id++) {
+                tables.publish(engine.step(remove("student", id * 16)));
+                ask(tables, "SELECT 1");
+            }
+            for (String suffix : List.of("-wal", Checksums.SUFFIX, SavedCopy.SUFFIX)) {
+                Files.copy(folder.resolve("tables.db" + suffix), image.resolve("tables.db" + suffix));
+            }
+        }
+        assertCount(engine.open(image), 4700);
+        assertThat(engine.pagesRead).as("it is not rebuilt").hasValue(0);
+    }
+
+    @Test
+    void afterAStopItGoesOnFromTheFile() throws IOException {
+        try (SqlTables tables = new SqlTables(folder, FakeEngine.NORTH, 1, 0, engine, Duration.ofHours(1), LIMIT)) {
+            tables.publish(engine.step(students(1, 3)));
+            ask(tables, COUNT);
+        }
+        engine.forgotten = engine.lastStep();
+        assertCount(engine.open(folder), 3);
+        assertThat(engine.pagesRead).hasValue(0);
+    }
+
+    @Test
     void itIsKeptIfTheDiskHasRoomForACommitAndNoneForItsCheckpoint() throws Exception {
         LoopDisk disk = LoopDisk.mount(folder.resolve("image"), folder.resolve("disk"));
         try (SqlTables tables = engine.open(disk.folder())) {

@@ -139,7 +139,8 @@ class RotTest {
 
     @Test
     void noBitOfAnyFileChangesAnAnswer(@TempDir Path image) throws Exception {
-        List<String> files = List.of("tables.db", "tables.db-wal", "tables.db" + Checksums.SUFFIX);
+        List<String> files =
+                List.of("tables.db", "tables.db-wal", "tables.db" + Checksums.SUFFIX, "tables.db" + SavedCopy.SUFFIX);
         try (SqlTables tables = engine.open(image)) {
             tables.publish(engine.step(students(0, 300, 100)));
             awaitFile(tables);
@@ -148,12 +149,12 @@ class RotTest {
         try (SqlTables running = openWithoutCheckpoints(image)) {
             running.publish(engine.step(students(290, 20, 9000)));
             String right = ask(running, ALL);
-            for (int round = 0; round < 90; round++) {
+            for (int round = 0; round < 120; round++) {
                 Path copy = Files.createDirectory(folder.resolve("round " + round));
                 for (String file : files) {
                     Files.copy(image.resolve(file), copy.resolve(file));
                 }
-                int within = round % 2 == 0 ? 100 : Integer.MAX_VALUE;
+                int within = round / files.size() % 2 == 0 ? 100 : Integer.MAX_VALUE;
                 rot(copy.resolve(files.get(round % files.size())), bytes -> {
                     bytes[random.nextInt(Math.min(within, bytes.length))] ^= (byte) (1 << random.nextInt(8));
                     return bytes;

@@ -94,6 +94,8 @@ class AlteredTablesTest {
                     .containsExactly("id,label,grade", "1,L1,8.0", "2,LAW2,5.5");
             assertThat(site.rows("south", "SELECT course FROM result WHERE id = 1"))
                     .isEqualTo("[[50]]");
+            assertThat(run(0, "history", site.net(), "north", "sitting", "id=2"))
+                    .contains("mark 5.0, room NULL, room (dropped) 'B'", "mark 5.0 -> 5.5, room NULL -> 'C'");
         }
 
         assertThat(run(1, "sql", site.net(), "north", "UPDATE sitting SET mark = 11"))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -17,6 +18,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.definition.NetworkReader;
 import org.junit.jupiter.api.Test;
 
 class AttachCommandTest extends WithAttachedPostgres {
@@ -69,6 +73,17 @@ class AttachCommandTest extends WithAttachedPostgres {
         sql("ALTER TABLE student RENAME credits TO points");
         assertThat(attaches.getLast().waitFor()).isNotZero();
         awaitReport("PostgreSQL lacks its column credits");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            Clerk monitor = new Clerk(
+                    http,
+                    Addresses.apiUri(NetworkReader.read(site.net()).peer("north")),
+                    Credentials.of(site.net(), "north").token());
+            assertThat(monitor.get("/metrics"))
+                    .contains(
+                            "crosswalk_attach_stopped 1",
+                            "crosswalk_attach_sending_lag_seconds",
+                            "crosswalk_attach_arrival_lag_seconds");
+        }
         awaitRows("SELECT active FROM pg_replication_slots", "f");
         Site.run(0, "attach", site.net(), "north", "--postgres", postgres.url("admin"), "--detach");
         assertThat(sql("SELECT count(*), to_regnamespace('crosswalk') FROM pg_replication_slots"))
@@ -98,16 +113,18 @@ class AttachCommandTest extends WithAttachedPostgres {
                 "north",
                 "SELECT id, name, credits FROM student ORDER BY id",
                 "[[1,\"Later\",5],[3,\"Cy\",0],[6,\"Flo\",0],[7,\"Gus!\",5]]");
-        awaitRows("SELECT refused_by FROM crosswalk.held WHERE reason ~ 'locker' ORDER BY 1", "PostgreSQL\nthe peer");
-        awaitReport("2 in crosswalk.held, 1 in crosswalk.orphaned");
+        awaitRows("SELECT name FROM student WHERE locker = 9", "Cy");
+        sql("INSERT INTO \"Sample\" (code, at, share) VALUES ('a', now(), 'NaN')");
+        awaitReport("1 in crosswalk.held, 1 in crosswalk.orphaned");
         assertThat(sql("SELECT changes FROM crosswalk.orphaned")).contains("Bo!");
 
         killAttach();
         attach();
         at("south", "UPDATE student SET credits = 6 WHERE id = 1");
-        awaitRows("SELECT id, credits FROM student ORDER BY id", "1|6\n4|0\n5|0\n6|0\n7|2");
-        sql("UPDATE student SET locker = 8 WHERE id = 4");
-        awaitRows("SELECT credits FROM student WHERE id = 7", "5");
+        awaitRows("SELECT id, credits FROM student ORDER BY id", "1|6\n3|0\n6|0\n7|5");
+        at("south", "UPDATE student SET locker = 8 WHERE id = 4");
+        sql("UPDATE \"Sample\" SET share = 0.5");
+        awaitRows("north", "SELECT share FROM sample", "[[0.5]]");
         sql("UPDATE student SET credits = 3 WHERE id = 7");
         awaitStudents("1|Later|1|6\n3|Cy|9|0\n4|Di|8|0\n5|Eddy||0\n6|Flo||0\n7|Gus!||3");
 

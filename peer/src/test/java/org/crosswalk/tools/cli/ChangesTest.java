@@ -244,6 +244,7 @@ class ChangesTest {
         new Site(bundle, site.data()).up("ada");
         site.settle();
         assertThat(site.rows("ada", "SELECT student, course FROM exam")).isEqualTo("[[1,\"L1\"]]");
+        assertThat(run(0, "status", bundle)).contains("ada").doesNotContain("no answer");
 
         run(0, "offline", bundle, "ada");
         run(0, "sql", bundle, "ada", "UPDATE student SET name = 'Ada'; DELETE FROM exam");

@@ -10,19 +10,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.crosswalk.host.client.RemoteTables;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class ConcurrentShellsTest extends WithNumberedRows {
-    private Session shell;
+    private ShellSession shell;
 
     @BeforeEach
     void fill() throws IOException {
         other("INSERT INTO tally VALUES (1, 0, NULL), (2, 0, NULL)");
-        shell = new Session(new RemoteTables(registry.network.peer("campus"), client("campus")));
+        shell = new ShellSession(new RemoteTables(registry.network.peer("campus"), client("campus")));
     }
 
     @Test

@@ -15,7 +15,8 @@ enum EarlierRelease {
     FORMAT_7("fc44f179"),
     FORMAT_8("6bd11ff6"),
     FORMAT_9("0487a0ad"),
-    FORMAT_10("9e88edc5");
+    FORMAT_10("9e88edc5"),
+    FORMAT_11("5f680421");
 
     private final String commit;
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** History lists each change that a peer has shown, also of rows that are gone. */
 class HistoryOfDroppedRowsTest extends WithClerks {
@@ -15,7 +14,6 @@ class HistoryOfDroppedRowsTest extends WithClerks {
     }
 
     @Test
-    @ExpectedToFail("a dropped mapping takes back its events, and history is worked out from those")
     void itStaysWhenTheRowsAreDropped() throws IOException {
         assertThatItOutlastsItsMapping("--drop-rows");
     }

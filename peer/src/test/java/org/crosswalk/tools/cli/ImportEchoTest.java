@@ -14,7 +14,7 @@ import java.util.List;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.network.Peer;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -153,7 +153,7 @@ class ImportEchoTest extends WithRegistry {
             try (exchange) {
                 String path = exchange.getRequestURI().getPath();
                 if (path.equals("/v1/transactions")) {
-                    new Session(new RemoteTables(west, direct)).run("UPDATE unit SET code = 'X' WHERE id = 2");
+                    new ShellSession(new RemoteTables(west, direct)).run("UPDATE unit SET code = 'X' WHERE id = 2");
                 }
                 JsonNode answer =
                         direct.send("POST", path, exchange.getRequestBody().readAllBytes());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +29,7 @@ class LaptopParentsTest {
         Files.writeString(site.net().resolve("peers/north/schema.sql"), """
                 CREATE TABLE town (id INTEGER PRIMARY KEY);
                 CREATE TABLE unit (id INTEGER PRIMARY KEY, part_of INTEGER REFERENCES unit);
-                CREATE TABLE student (id INTEGER PRIMARY KEY, name TEXT, town INTEGER REFERENCES town);
+                CREATE TABLE student (id INTEGER PRIMARY KEY, name VARCHAR(3), town INTEGER REFERENCES town);
                 CREATE TABLE course (id TEXT PRIMARY KEY, unit INTEGER REFERENCES unit);
                 CREATE TABLE exam (id INTEGER PRIMARY KEY, student INTEGER REFERENCES student ON DELETE CASCADE, course TEXT REFERENCES course);
                 CREATE TABLE fee (id INTEGER PRIMARY KEY, student INTEGER REFERENCES student);
@@ -113,6 +114,53 @@ class LaptopParentsTest {
         sql("pad", "INSERT INTO student VALUES (101, 'Di', NULL)");
         assertThat(site.rows("north", "SELECT name FROM pupil WHERE id > 2 ORDER BY id"))
                 .isEqualTo("[[\"Cy\"],[\"Di\"]]");
+    }
+
+    @Test
+    void editsUnderTheOldColumnsArriveAfterThoseHaveChanged() throws Exception {
+        laptop("exam: course = 'L1'");
+        sql("pad", "UPDATE course SET unit = NULL; INSERT INTO scale VALUES (2)");
+        run(0, "offline", site.net(), "pad");
+        sql(
+                "pad",
+                "UPDATE student SET name = 'Al' WHERE id = 1; INSERT INTO exam VALUES (4, 2, 'L1'); UPDATE course SET unit = 1");
+        site.kill("pad");
+        for (String peer : List.of("north", "pad")) {
+            Files.writeString(site.net().resolve("peers/" + peer + "/schema.sql"), """
+                    ALTER TABLE student ALTER COLUMN name TYPE VARCHAR(20);
+                    ALTER TABLE student RENAME COLUMN name TO called;
+                    ALTER TABLE course DROP COLUMN unit;
+                    """, StandardOpenOption.APPEND);
+        }
+        Path mappings = site.net().resolve("mappings/laptops/pad.map");
+        Files.writeString(
+                mappings,
+                Files.readString(mappings).replace(" name:", " called:").replaceAll(", unit: \\w+", ""));
+        Path rights = site.net().resolve("peers/pad/peer.toml");
+        Files.writeString(
+                rights, Files.readString(rights).replace("name", "called").replaceAll(".*write course.*\n", ""));
+        run(0, "apply", site.net(), "--drop-rows");
+        sql("north", "UPDATE student SET called = 'Bonaventura' WHERE id = 2");
+        assertThat(site.rows("north", "SELECT id FROM scale ORDER BY id")).isEqualTo("[[1],[2]]");
+
+        site.up();
+        run(0, "online", site.net(), "pad");
+        site.settle();
+        for (String peer : List.of("north", "pad")) {
+            assertThat(
+                            site.rows(
+                                    peer,
+                                    "SELECT e.id, called FROM exam e JOIN student s ON s.id = student WHERE course = 'L1' ORDER BY 1"))
+                    .isEqualTo("[[1,\"Al\"],[2,\"Bonaventura\"],[4,\"Bonaventura\"]]");
+            assertThat(site.client(peer).status().held()).isZero();
+        }
+    }
+
+    @Test
+    void aCopyOfARunningFolderWaitsForNoPeerOfTheOriginal(@TempDir Path other) throws Exception {
+        Site.system("cp", "-a", site.net(), other.resolve("copy"));
+        assertThat(run(1, "laptop", other.resolve("copy"), "north", "pad"))
+                .contains("Running from " + site.net().toRealPath());
     }
 
     private void laptop(String filter) {

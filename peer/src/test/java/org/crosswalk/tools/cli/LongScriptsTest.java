@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.network.Peer;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,7 +39,7 @@ class LongScriptsTest extends WithRegistry {
             Thread.ofVirtual().start(() -> relay(relay, north.api().port()));
             Peer.Address address = new Peer.Address("127.0.0.1", relay.getLocalPort());
             Peer relayed = new Peer(north.name(), address, north.link(), north.tables(), north.trust());
-            Session shell = new Session(new RemoteTables(relayed, PeerClient.of(registry.folder, relayed)));
+            ShellSession shell = new ShellSession(new RemoteTables(relayed, PeerClient.of(registry.folder, relayed)));
             shell.run("BEGIN");
             long firstHalf = sentToDelete(shell, 0, 10);
             assertThat(sentToDelete(shell, 10, 20)).isPositive().isLessThan(firstHalf * 3 / 2);
@@ -48,7 +48,7 @@ class LongScriptsTest extends WithRegistry {
         assertThat(registry.rows("north", "SELECT * FROM booking")).isEmpty();
     }
 
-    private long sentToDelete(Session shell, int from, int to) throws IOException {
+    private long sentToDelete(ShellSession shell, int from, int to) throws IOException {
         long before = sent();
         for (int room = from; room < to; room++) {
             shell.run("DELETE FROM room WHERE id = " + room);

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.succeeds;
 import static org.crosswalk.tools.cli.Site.system;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -13,14 +15,14 @@ import java.util.stream.Stream;
 /** A real ext4 file system in a file, which can be filled and can lose its power. Without root on Linux, the test is skipped. */
 public record LoopDisk(Path image, Path folder, String options) {
     /** With no timer to commit the journal, nothing reaches the image unless it is synced. */
-    private static final String OPTIONS = "loop,commit=3600";
+    private static final String WITH_JOURNAL = "loop,commit=3600";
 
     public static LoopDisk mount(Path image, Path folder) throws IOException, InterruptedException {
         return mount(image, folder, true);
     }
 
     static LoopDisk mount(Path image, Path folder, boolean hasJournal) throws IOException, InterruptedException {
-        String options = hasJournal ? OPTIONS : "loop";
+        String options = hasJournal ? WITH_JOURNAL : "loop";
         assumeTrue(
                 succeeds(
                                 "mkfs.ext4",
@@ -43,8 +45,15 @@ public record LoopDisk(Path image, Path folder, String options) {
         Path survivor = Files.copy(image, image.resolveSibling("survivor"));
         unmount();
         Files.move(survivor, image, StandardCopyOption.REPLACE_EXISTING);
-        // As at a boot. It fails to say that it has mended something.
-        var _ = succeeds("e2fsck", "-y", image);
+        if (!options.equals(WITH_JOURNAL)) {
+            // As at a boot without a journal. It exits with 1 if it has mended something, and with more if it could
+            // not.
+            Process check = new ProcessBuilder("e2fsck", "-y", image.toString())
+                    .redirectErrorStream(true)
+                    .start();
+            String report = new String(check.getInputStream().readAllBytes(), UTF_8);
+            assertThat(check.waitFor()).as(report).isIn(0, 1);
+        }
         system("mount", "-o", options, image, folder);
     }
 

@@ -2,12 +2,15 @@ package org.crosswalk.tools.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North ranks south above itself, and east as itself. A client of north's says with {@code or_merge} what it had read. */
 class MergedEditsTest extends WithRegistry {
@@ -40,6 +43,60 @@ class MergedEditsTest extends WithRegistry {
         assertThat(exams()).containsExactly("1,9,A");
     }
 
+    @Test
+    void aRaceForAKeyEndsAsIfTheOwnTransactionHadComeFirst() throws IOException {
+        registry.commit(
+                "east",
+                "INSERT INTO exam (id) VALUES (1), (2); INSERT INTO seat VALUES (1, 9, NULL); INSERT INTO seat VALUES (4, 4, 2); DELETE FROM exam WHERE id = 1");
+        String seat =
+                "{'or_hold': true, 'edits': [{'op': 'insert', 'table': 'seat', 'row': {'id': %d, 'number': %s, 'exam': %s}}]}";
+        post("north", seat.formatted(2, 9, null));
+        post("north", seat.formatted(3, null, 1));
+        post("north", "{'or_hold': true, 'edits': [{'op': 'delete', 'table': 'exam', 'key': {'id': 2}}]}");
+        assertThat(registry.rows("north", "SELECT * FROM seat ORDER BY id")).containsExactly("2,9,", "3,,1");
+        assertThat(exams()).containsExactly("1,,");
+        assertThat(client("north").status().held()).isEqualTo(3);
+
+        assertThatThrownBy(() -> post("north", seat.formatted(5, 9, null))).hasMessageContaining("UNIQUE");
+        assertThatThrownBy(() -> post("north", seat.formatted(5, null, 7))).hasMessageContaining("would not exist");
+    }
+
+    @Test
+    void partsShowTogetherElsewhereAlsoAfterARestart() throws Exception {
+        String part = "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': %d}}]}";
+        post("south", part.formatted(1));
+        registry.restart("south", scratch.resolve("south"));
+        post("south", part.formatted(2));
+        TestNetwork.await(
+                "north has both",
+                () -> client("south").status().links().getFirst().backlog() == 0
+                        && client("south").status().onOneDisk() == 0);
+        registry.ok("sql", "east", "INSERT INTO exam (id) VALUES (3)");
+        TestNetwork.await("another origin goes on", () -> exams().contains("3,,"));
+        assertThat(exams()).containsExactly("3,,");
+
+        post("south", "{'more': false, 'edits': []}");
+        TestNetwork.await("they show", () -> exams().size() > 1);
+        assertThat(exams()).containsExactly("1,,", "2,,", "3,,");
+    }
+
+    @Test
+    @ExpectedToFail("each part is a transaction of its own at its origin")
+    void partsShowTogetherAtTheirOrigin() throws IOException {
+        post("south", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
+        assertThat(registry.rows("south", "SELECT * FROM exam")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("rows are told apart only by their values")
+    void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead() {
+        registry.commit(
+                "south", "INSERT INTO exam VALUES (1, 5, 'A'); DELETE FROM exam; INSERT INTO exam VALUES (1, 5, 'A')");
+        assertThatThrownBy(() ->
+                        commit(1, "{}, 'recognised_by': {'grade': 5, 'room': 'A'}", "'op': 'delete', 'key': {'id': 1}"))
+                .hasMessageContaining("has been deleted");
+    }
+
     private List<String> exams() {
         return registry.rows("north", "SELECT * FROM exam ORDER BY id");
     }
@@ -48,7 +105,14 @@ class MergedEditsTest extends WithRegistry {
         String body =
                 "{'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %d}, 'row': %s, 'or_merge': true}, {'table': 'exam', %s}]}"
                         .formatted(id, seen, edit);
-        PeerClient.of(registry.folder, registry.network.peer("north"))
-                .commit(body.replace('\'', '"').getBytes(UTF_8));
+        post("north", body);
+    }
+
+    private void post(String peer, String body) throws IOException {
+        client(peer).commit(body.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private PeerClient client(String peer) throws IOException {
+        return PeerClient.of(registry.folder, registry.network.peer(peer));
     }
 }

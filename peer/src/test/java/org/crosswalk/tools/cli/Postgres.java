@@ -3,6 +3,7 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Strings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.crosswalk.host.process.TestNetwork;
 
@@ -99,14 +102,38 @@ final class Postgres implements AutoCloseable {
         return "postgresql://" + user + "@127.0.0.1:" + port + "/postgres";
     }
 
+    /** Gives their rows, as psql prints them. */
+    String sql(String database, String statements) throws SQLException {
+        List<String> lines = new ArrayList<>();
+        try (Connection connection = connect(database);
+                Statement statement = connection.createStatement()) {
+            for (boolean hasRows = statement.execute(statements);
+                    hasRows || statement.getUpdateCount() >= 0;
+                    hasRows = statement.getMoreResults()) {
+                for (ResultSet rows = statement.getResultSet(); hasRows && rows.next(); ) {
+                    StringJoiner line = new StringJoiner("|");
+                    for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
+                        line.add(Strings.nullToEmpty(rows.getString(i)));
+                    }
+                    lines.add(line.toString());
+                }
+            }
+        }
+        return String.join("\n", lines);
+    }
+
     /** Runs psql or pg_dump, and gives what it prints. */
     String client(String program, String... arguments) throws IOException, InterruptedException {
         return run(List.of(programs.resolve(program).toString(), "-d", url("admin")), arguments);
     }
 
     Connection connect() throws SQLException {
+        return connect("postgres");
+    }
+
+    private Connection connect(String database) throws SQLException {
         return DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=admin&sslmode=disable");
+                "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?user=admin&sslmode=disable");
     }
 
     /** Tells whether it was acknowledged. */

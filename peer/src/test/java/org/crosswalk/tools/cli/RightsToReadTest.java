@@ -77,6 +77,19 @@ class RightsToReadTest extends WithClerks {
     }
 
     @Test
+    void whyGivesNoValueOfATimeWhenTheCellOfHerConditionWasEmpty() throws Exception {
+        north("""
+                INSERT INTO student (id, name) VALUES (4, 'secret Dee');
+                UPDATE student SET faculty = NULL, name = 'secret Bo' WHERE id = 2;
+                UPDATE student SET faculty = 'Law', name = 'New' WHERE id IN (2, 4);
+                UPDATE student SET name = 'New' WHERE id = 1""");
+        Clerk ada = clerk("ada", LAW);
+        assertThat(ada.why("student", "{'id': 4}")).contains("New").doesNotContain("secret");
+        assertThat(ada.why("student", "{'id': 2}")).contains("New").doesNotContain("secret");
+        assertThat(ada.why("student", "{'id': 1}")).contains("New", "Ada");
+    }
+
+    @Test
     void holdsAndTheStatusNameOnlyHerRows() throws Exception {
         registry.commit("south", """
                 INSERT INTO exam VALUES (3, 'secret 1', NULL, 11);

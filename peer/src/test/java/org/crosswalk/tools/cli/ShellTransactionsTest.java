@@ -16,7 +16,7 @@ import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.sql.syntax.Script;
 import org.crosswalk.model.value.Value;
-import org.crosswalk.tools.shell.Session;
+import org.crosswalk.tools.shell.ShellSession;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 class ShellTransactionsTest extends WithRegistry {
     private PeerClient client;
-    private Session shell;
+    private ShellSession shell;
 
     @Override
     Path network() {
@@ -44,7 +44,7 @@ class ShellTransactionsTest extends WithRegistry {
                 INSERT INTO booking VALUES (1, 101), (2, 102), (3, 103);
                 INSERT INTO unit VALUES (1, NULL), (2, 1), (3, 2)""");
         client = PeerClient.of(registry.folder, registry.network.peer("north"));
-        shell = new Session(new RemoteTables(registry.network.peer("north"), client));
+        shell = new ShellSession(new RemoteTables(registry.network.peer("north"), client));
     }
 
     @Test

@@ -16,13 +16,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Peers of format 10 that were killed amid their work go on to the tables and holds that their own release reached.
+ * Peers of format 10 or later that were killed amid their work go on to the tables and holds that their own release reached.
  * {@code formats/make-unfinished.sh} tells what was under way.
  */
 @Timeout(300)
+@ParameterizedClass
+@EnumSource(value = EarlierRelease.class, from = "FORMAT_10")
 class UnfinishedWorkTest {
+    @Parameter
+    EarlierRelease release;
+
     @TempDir
     Path folder;
 
@@ -30,7 +38,7 @@ class UnfinishedWorkTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        site = EarlierRelease.FORMAT_10.unpackUnfinished(folder);
+        site = release.unpackUnfinished(folder);
     }
 
     @AfterEach

@@ -12,7 +12,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.crosswalk.host.process.Applied;
 import org.crosswalk.host.process.TestNetwork;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,23 +32,32 @@ abstract class WithAttachedPostgres {
     private static final String STUDENTS = "SELECT id, name, locker, credits FROM student ORDER BY id";
 
     @TempDir
-    Path home;
-
-    @TempDir
     Path scratch;
 
-    Postgres postgres;
+    static Postgres postgres;
     Site site;
-    private String url;
+    private static String url;
     final List<Process> attaches = new ArrayList<>();
+
+    @BeforeAll
+    static void startPostgres(@TempDir Path home) throws Exception {
+        postgres = new Postgres(home);
+        url = postgres.url("registrar") + "?sslmode=verify-full&sslrootcert=" + postgres.requireTls();
+        postgres.sql("postgres", "CREATE USER registrar REPLICATION PASSWORD 'secret'");
+    }
+
+    @AfterAll
+    static void stopPostgres() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
 
     @BeforeEach
     void start() throws Exception {
-        postgres = new Postgres(home);
-        url = postgres.url("registrar") + "?sslmode=verify-full&sslrootcert=" + postgres.requireTls();
         site = new Site(scratch.resolve("net"), scratch.resolve("data"));
         sql("""
-                CREATE USER registrar REPLICATION PASSWORD 'secret'; GRANT CREATE ON DATABASE postgres TO registrar;
+                GRANT CREATE ON DATABASE postgres TO registrar;
                 GRANT SET ON PARAMETER session_replication_role TO registrar; GRANT CREATE ON SCHEMA public TO registrar;
                 SET ROLE registrar;""" + SCHEMA + "INSERT INTO student VALUES (1, 'Ada', 1), (2, 'Bo', 2)");
         Site.run(0, "init", site.net(), "north", "--postgres", postgres.url("admin"));
@@ -75,8 +86,10 @@ abstract class WithAttachedPostgres {
     void stop() throws Exception {
         killAttach();
         System.out.print(output());
-        postgres.close();
         site.down();
+        awaitRows("SELECT count(*) FROM pg_replication_slots WHERE active", "0");
+        postgres.sql("template1", "DROP DATABASE postgres (FORCE)");
+        postgres.sql("template1", "CREATE DATABASE postgres");
     }
 
     void awaitStudents(String rows) throws Exception {
@@ -101,7 +114,7 @@ abstract class WithAttachedPostgres {
         awaitText(() -> site.rows(peer, query), rows);
     }
 
-    private static void awaitText(Callable<String> actual, String expected) throws Exception {
+    static void awaitText(Callable<String> actual, String expected) throws Exception {
         try {
             await("it is " + expected, () -> actual.call().equals(expected));
         } catch (AssertionError e) {
@@ -110,7 +123,7 @@ abstract class WithAttachedPostgres {
     }
 
     String sql(String statements) throws Exception {
-        return postgres.client("psql", "-XAtq", "-c", statements).strip();
+        return postgres.sql("postgres", statements);
     }
 
     /** Until it has started that often, and made both sides equal. */

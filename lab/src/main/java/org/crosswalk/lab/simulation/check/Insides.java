@@ -26,7 +26,9 @@ public final class Insides implements Checker {
 
     /** A running peer's own transactions, in their order. */
     public List<Logged> log(Host host) {
-        Set<Tau> unasked = host.network().edition() == null ? Set.of() : Log.withoutEdits(host, scene.cluster());
+        Set<Tau> unasked = host.network().edition() == null
+                ? Log.withKeptHistory(host.disk())
+                : Log.withoutEdits(host, scene.cluster());
         return Log.on(host.disk()).keySet().stream()
                 .map(stamp -> new Logged(host.name() + ":" + stamp.clock(), !unasked.contains(stamp)))
                 .toList();

@@ -88,6 +88,7 @@ final class Blame {
     /** The items whose events decide these columns of a row: its parts, and the bindings of its placeholders. */
     List<Row> items(Row row, int[] columns) {
         Set<Row> items = new LinkedHashSet<>(related.spellings(row));
+        visibility.copies().originals(row).forEach(items::add);
         Image image = visibility.tables().row(row.rel, row.key);
         if (image != null) {
             image.parts().forEach(part -> items.add(rows.get(row.rel, part.key())));

@@ -54,10 +54,10 @@ record Checks(
     }
 
     /** Uncovers an own transaction. The trial ends if it breaks a rule under the present holds. */
-    Outcome.@Nullable Refused tryOwn(PendingWrite write) {
+    Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold) {
         trial.uncover(List.of(write));
         trial.refresh();
-        Outcome.Refused refusal = new OwnTransaction(write.wave(), trial, standing).refusal(this::finder);
+        Outcome.Refused refusal = new OwnTransaction(write.wave(), orHold, trial, standing).refusal(this::finder);
         if (refusal != null) {
             trial.end();
         }

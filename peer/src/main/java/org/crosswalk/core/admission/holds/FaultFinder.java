@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Flaw;
@@ -36,11 +37,13 @@ final class FaultFinder {
         CHECK,
         /** Whether an own transaction is to be refused. */
         REFUSE,
+        /** The same, but the holds decide where another origin has a part in a broken key, and where a deleted parent has children. */
+        REFUSE_UNLESS_RACE,
         /** The same of an undo. */
         REFUSE_UNDO;
 
         boolean isOwn() {
-            return this == REFUSE || this == REFUSE_UNDO;
+            return this == REFUSE || this == REFUSE_UNLESS_RACE || this == REFUSE_UNDO;
         }
     }
 
@@ -95,6 +98,21 @@ final class FaultFinder {
         return purpose == Purpose.HOLD ? search.get() : Tau.NONE;
     }
 
+    private boolean isRace(Supplier<Stream<Tau>> writers) {
+        return purpose == Purpose.REFUSE_UNLESS_RACE
+                && writers.get().anyMatch(writer -> writer.isSome() && writer.origin() != plan.self);
+    }
+
+    /** Whether a missing parent is only hidden, or another origin has taken it away. */
+    private boolean isLostInARace(Columns parent, Value[] values) {
+        return purpose == Purpose.REFUSE_UNLESS_RACE
+                && (new Tables(plan, rows.present())
+                                .find(parent.access(), Constraints.probe(parent, values)).stream()
+                                        .anyMatch(row -> Arrays.equals(parent.of(row.values()), values))
+                        || isRace(() -> blame.formerParents(parent, values).stream()
+                                .map(former -> blame.writer(former, parent.columns()))));
+    }
+
     private void findFlaw(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
         Row row = item.row;
         if (item.now() instanceof Value[] now
@@ -113,7 +131,10 @@ final class FaultFinder {
         for (Columns unique : constraints.of(item.row.rel).uniques()) {
             if (unique.differ(sound, item.now()) && unique.of(item.now()) instanceof Value[] values) {
                 List<Row> rivals = constraints.having(unique, values, Integer.MAX_VALUE);
-                if (rivals.size() > 1) {
+                if (rivals.size() == 2
+                        && isRace(() -> rivals.stream().map(rival -> blame.claimant(rival, unique.columns())))) {
+                    item.leaveToHolds(item.row);
+                } else if (rivals.size() > 1) {
                     faults.add(clash(unique, values, rivals, item.row));
                 }
             }
@@ -172,7 +193,8 @@ final class FaultFinder {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
                     && constraints.having(reference.parent(), values, 1).isEmpty()) {
-                if (purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference)) {
+                if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))
+                        || isLostInARace(reference.parent(), values)) {
                     item.leaveToHolds(item.row);
                 } else {
                     faults.add(missingParent(item.row, reference, values, true));
@@ -187,7 +209,7 @@ final class FaultFinder {
                     && reference.parent().of(was) instanceof Value[] values
                     && constraints.having(reference.parent(), values, 1).isEmpty()) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
-                    if (purpose.isOwn() && isOnlyEcho(child, item.row)) {
+                    if (purpose == Purpose.REFUSE_UNLESS_RACE || (purpose.isOwn() && isOnlyEcho(child, item.row))) {
                         item.leaveToHolds(child);
                     } else {
                         faults.add(missingParent(child, reference, values, false));

@@ -9,6 +9,7 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.value.Tau;
@@ -20,7 +21,8 @@ final class HeldWith {
 
     /**
      * The first that shows in an item, or none. It brings a value that was computed from the held one, inserts or deletes
-     * a row under a key that only the hold keeps, or updates a row that only the held one supports.
+     * a row under a key that only the hold keeps, updates a row that only the held one supports, or ends one that it moves.
+     * Of a counted claim, only those who have edited its row can follow.
      * An own one is held only for the last, behind an own insert.
      */
     static Tau first(Row row, Visibility visibility, int self) {
@@ -30,7 +32,7 @@ final class HeldWith {
             shownBefore.putIfAbsent(event.tau.txn(), shown);
             // A transaction that is partly archived was looked at when it was all in hand.
             if (found.isEmpty()
-                    && !event.counted
+                    && !visibility.isHeld(event)
                     && event.tau.txn().isAfter(row.baseTau)
                     && (event.txn.origin() == self
                             ? followsOwnInsert(row, event, visibility)
@@ -42,7 +44,11 @@ final class HeldWith {
     }
 
     private static boolean follows(Row row, State shown, Event event, Visibility visibility) {
-        if (event.body.needs(event.txn).any(visibility::isHeld)) {
+        if (event.counted) {
+            return event.body.needs(Tau.NONE).has(event.txn)
+                    && event.body.needs(event.txn).any(visibility::isHeld);
+        } else if (endsAHeldMove(row, event, visibility)
+                || (event.kind != State.END && event.body.needs(event.txn).any(visibility::isHeld))) {
             return true;
         }
         boolean givesValues = (event.kind == State.START || event.kind == State.CHANGE) && event.body.isForReaders();
@@ -50,14 +56,22 @@ final class HeldWith {
             return false;
         }
         Life visible = shown.live(row.rel);
-        Life before = row.stateAt(event.tau.txn().previous()).live(row.rel);
+        State real = row.stateAt(event.tau.txn().previous());
+        Life before = real.live(row.rel);
         return startsOrBuries(event)
                 ? meetsKeptKey(event, visible, before)
-                : updatesHiddenRow(event, visible, before)
+                : updatesHiddenRow(event, shown.missesChange(event.source, real) ? null : visible, before)
                         && row.events.stream()
                                 .noneMatch(other -> other.tau.isOfSameTxn(event.tau)
                                         && isSupport(other)
                                         && visibility.shows(other));
+    }
+
+    /** Readers still see the row under its former key, which this end does not reach. A start ends what its source has said too. */
+    private static boolean endsAHeldMove(Row row, Event end, Visibility visibility) {
+        return (end.kind == State.END || end.kind == State.START)
+                && row.stateAt(end.tau.txn().previous()).statementOf(end.source) instanceof Statement ended
+                && ended.claim().movers().any(visibility::isHeld);
     }
 
     private static boolean followsOwnInsert(Row row, Event event, Visibility visibility) {

@@ -66,6 +66,10 @@ public final class Holds {
         standing.onAdd(this::noteHold);
     }
 
+    public void observeBy(StepObserver observer) {
+        trial.observer = observer;
+    }
+
     private void noteHold(Tau writer) {
         largeSteps.noteHold(writer);
         if (ofBranch != null) {
@@ -74,8 +78,9 @@ public final class Holds {
     }
 
     /** After a start. Each hold is tried again, a page at a time, since the constraints or the trust may have changed. */
-    public void load() {
+    public void load(Runnable whileTheyStand) {
         standing.load(writer -> visibility.setHeld(writer, true, Part.allOf(batch, writer.txn())), visibility::trim);
+        whileTheyStand.run();
         standing.forEach(standing::disturb, () -> {
             settle(List.of());
             visibility.trim();
@@ -123,7 +128,9 @@ public final class Holds {
         rows.forgetViews();
         prepared.holdsToTry().forEach(standing::disturb);
         faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
+        trial.observer.uncovered(writes);
         stepMaker.publish(writes, settlement.settle(List.of(), holdsOfAStep), prepared);
+        trial.observer.shown();
         checks.noteCollisions(prepared);
         trial.end();
         for (Key item : prepared.mayCollide()) {
@@ -149,8 +156,8 @@ public final class Holds {
         }
 
         /** Refuses it, or works out its step. */
-        public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
-            Outcome.Refused refusal = checks.tryOwn(write);
+        public Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold) {
+            Outcome.Refused refusal = checks.tryOwn(write, orHold);
             if (refusal == null) {
                 Batch branch = checks.rows().batch;
                 StepMaker.forEachChange(checks.trial(), (address, before, after) -> {
@@ -177,8 +184,8 @@ public final class Holds {
     }
 
     /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
-    public Outcome.@Nullable Refused tryOwn(PendingWrite write) {
-        return checks.tryOwn(write);
+    public Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold) {
+        return checks.tryOwn(write, orHold);
     }
 
     /** It has been broken off, at any point of its trial. */
@@ -232,7 +239,9 @@ public final class Holds {
     }
 
     private void settle(List<PendingWrite> writes) {
+        trial.observer.uncovered(writes);
         stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? Integer.MAX_VALUE : holdsOfAStep));
+        trial.observer.shown();
         trial.rows().forEach(item -> collisions.review(item.row));
         largeSteps.noteOtherStep(trial.rows());
         trial.end();

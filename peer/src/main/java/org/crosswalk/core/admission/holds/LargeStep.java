@@ -162,8 +162,10 @@ final class LargeStep {
             return;
         }
         Map<RowAddress, Outlook> outlooks = new LinkedHashMap<>();
+        trial.announce(preview::has);
         visibility.with(preview, () -> {
             trial.refresh();
+            trial.observer.shown();
             Map<RowAddress, Value[]> known = byAddress(TrialRow::now);
             List<TrialRow> toCheck = new ArrayList<>(trial.rows());
             for (TrialRow item : trial.rows()) {

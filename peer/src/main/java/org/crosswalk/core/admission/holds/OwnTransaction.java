@@ -15,12 +15,18 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** An own transaction shows at once, so it is refused if under the present holds it would break a constraint or not count. */
-record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
+/** An own transaction shows at once, so it is refused if under the present holds it would break a constraint or not count.
+ *
+ * @param orHold what is due to a race with another peer is left to the holds, as if it had come first
+ */
+record OwnTransaction(Tau stamp, boolean orHold, Trial trial, StandingHolds standing) {
     Outcome.@Nullable Refused refusal(Function<FaultFinder.Purpose, FaultFinder> finders) {
         boolean isUndo = trial.rows().stream()
                 .anyMatch(item -> events(item.row, State.UNDO).findAny().isPresent());
-        List<Fault> faults = finders.apply(isUndo ? FaultFinder.Purpose.REFUSE_UNDO : FaultFinder.Purpose.REFUSE)
+        List<Fault> faults = finders.apply(
+                        isUndo
+                                ? FaultFinder.Purpose.REFUSE_UNDO
+                                : orHold ? FaultFinder.Purpose.REFUSE_UNLESS_RACE : FaultFinder.Purpose.REFUSE)
                 .first(trial.rows());
         if (!faults.isEmpty()) {
             return new Outcome.Refused(
@@ -53,7 +59,7 @@ record OwnTransaction(Tau stamp, Trial trial, StandingHolds standing) {
             if (life.birth().equals(birth)
                     && own.origin() == stamp.origin()
                     && standing.get(own) instanceof Hold hold
-                    && !(life.isLive() && isCorrected.test(own))) {
+                    && !(life.isLive() && (orHold || isCorrected.test(own)))) {
                 return new Outcome.Refused(
                         hold.reason(),
                         "%s was %s by %s, which is held: %s"

@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Binding;
@@ -50,6 +52,25 @@ public final class RelatedRows {
             spellings(row).forEach(visitor);
             movedWith(row).forEach(moved -> spellings(moved).forEach(visitor));
         }
+    }
+
+    /** Tries the items that its own row may depend on: those that it merges or moves with, and the bindings of its placeholders. */
+    public boolean anyGround(Row row, Predicate<Row> test) {
+        if (Iterables.any(spellings(row), test::test) || Iterables.any(movedWith(row), test::test)) {
+            return true;
+        }
+        if (!rows.isEmpty(plan.byBoundValue) && Iterables.any(row.events, visibility::shows)) {
+            List<Value> values = new ArrayList<>(row.key);
+            row.events.forEach(event -> values.addAll(Plan.valuesOf(event.body)));
+            for (Value value : values) {
+                for (Value other : Unknown.canBeBound(value) ? everSame(value) : List.<Value>of()) {
+                    if (Unknown.canBeBound(other) && test.test(rows.get(plan.bindings, List.of(other)))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     /** Whether a fill counts depends on the rows that have, or are given, its id. */

@@ -95,9 +95,8 @@ final class StepMaker {
             if (!visibility.isHeld(txn) && (write.cameLive() || hasChanged.test(part))) {
                 named.add(txn);
             }
-            // A transaction that has waited here may come wholly in the wave that lets it through.
+            // A transaction may come wholly in the wave of an earlier one that lets it through.
             if (!part.txn().equals(txn)
-                    && write.needs().contains(part.txn())
                     && !named.contains(part.txn())
                     && !visibility.isHeld(part.txn())
                     && hasChanged.test(part)

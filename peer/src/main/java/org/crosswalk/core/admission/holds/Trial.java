@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
@@ -38,6 +39,8 @@ final class Trial {
     private final RelatedRows related;
 
     private final StandingHolds standing;
+
+    StepObserver observer = StepObserver.NONE;
 
     private Map<Key, TrialRow> items = new LinkedHashMap<>();
     private Set<TrialRow> stale = new LinkedHashSet<>();
@@ -135,14 +138,22 @@ final class Trial {
         rebound.clear();
         related.forget();
         standing.takeDisturbed();
+        observer.ended();
     }
 
     void uncover(List<PendingWrite> writes) {
+        Set<Tau> waves = new HashSet<>();
         for (PendingWrite write : writes) {
             write.parts(batch).forEach(this::beforeUncovering);
+            waves.add(write.wave());
         }
+        announce(serial -> waves.contains(visibility.pendingWave(serial)));
         writes.forEach(write -> write.uncover(visibility, batch));
         related.forget();
+    }
+
+    void announce(LongPredicate isUncovered) {
+        items.values().forEach(item -> observer.beforeUncovering(item.row, isUncovered, related));
     }
 
     void beforeUncovering(Part part) {
@@ -154,7 +165,13 @@ final class Trial {
     void setHeld(Collection<Tau> writers, boolean isHeld) {
         for (Tau writer : writers) {
             parts(writer).forEach(part -> touch(part, isHeld));
-            rows.needing(writer).forEach(row -> rows.reach(lookAgain(row).row, writer));
+            for (Row row : rows.needing(writer)) {
+                if ((rows.reach(lookAgain(row).row, writer) || row.isUnpacked) && rows.hasMoves(row.rel)) {
+                    rows.changed(row);
+                }
+            }
+            visibility.moved().index(writer, parts(writer));
+            observer.beforeHolding(writer.txn(), isHeld, parts(writer).stream().flatMap(Part::items), related);
         }
         writers.forEach(writer -> visibility.setHeld(writer, isHeld, parts(writer)));
     }
@@ -185,10 +202,21 @@ final class Trial {
         }
         for (Part.Count count : part.counts()) {
             Row row = rows.get(count.row());
+            if (count.more() < 0
+                    && visibility.hasHolds()
+                    && visibility.pendingWave(part.serial()) instanceof Tau wave
+                    && visibility.matches().mayTip(count, false)) {
+                observer.beforeLastMatchEnds(row, wave, related);
+            }
             if (isOneMatchOfMany(part, count, row)) {
                 lookAgain(row);
             } else {
                 takeWithRelated(row);
+            }
+            if (visibility.hasHolds()
+                    && !row.rel.copies.isEmpty()
+                    && visibility.matches().mayTip(count, isToBeHidden)) {
+                visibility.copies().of(row).forEach(this::takeWithRelated);
             }
             if (((row.shownBase != row.base || isToBeHidden) && rows.reach(row, part.txn())) || row.isUnpacked) {
                 rows.changed(row);
@@ -243,6 +271,7 @@ final class Trial {
             item.see(visibility.view(item.row));
             item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
+            visibility.copies().index(item.row);
             if (!standing.isEmpty() && !item.isOnlyGathered()) {
                 disturbance.disturbFor(item, item.previous());
             }

@@ -13,11 +13,14 @@ public final class Effect {
     /** A parent is stated once more, beside one of its children. */
     public static final int REPEATS = -4;
 
+    /** A guard row comes that is known to open no mapping. */
+    public static final int COPIED = -5;
+
     /** A parent comes with its first child further on, or goes with its last. That matters only to mappings that read it without a child. */
-    static final int GATHERS = -5;
+    static final int GATHERS = -7;
 
     /** The lowest that a stuck change itself can have. */
-    static final int LOWEST = REPEATS;
+    static final int LOWEST = COPIED;
 
     /** A delete that may be accepted further on. It reaches what an end does, but only a delete or an end excuses it. */
     public static final int ERASES = -6;

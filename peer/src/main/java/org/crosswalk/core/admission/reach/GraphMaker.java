@@ -1,16 +1,19 @@
 package org.crosswalk.core.admission.reach;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Atoms;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Mapping.Atom;
@@ -24,9 +27,11 @@ final class GraphMaker {
      * An effect on a table.
      *
      * @param constants what the row is known to have
+     * @param certain those of them that it has even if its table is overruled
      * @param subjectColumn the column that still has the stuck change's subject, or -1
      */
-    private record Node(int table, List<Term> constants, int subjectColumn, Keyed keyed, int effect) {}
+    private record Node(
+            int table, List<Term> constants, List<Term> certain, int subjectColumn, Keyed keyed, int effect) {}
 
     /** Which row an effect is on. */
     private enum Keyed {
@@ -51,36 +56,81 @@ final class GraphMaker {
         }
     }
 
-    private final Plan plan;
+    private static final Node JUNCTION = new Node(-1, List.of(), List.of(), -1, Keyed.ANY, Effect.ANYTHING);
+
+    private final Atlas atlas;
     private final Subjects subjects;
-    private final IntPredicate isOverruled;
     private final Map<Integer, List<Reader>> readersOfTable = new HashMap<>();
     private final Map<Head, List<Term>> constantsOfHead = new HashMap<>();
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Node, Integer> numbers = new HashMap<>();
-    private final List<Place> places = new ArrayList<>();
+    private final Map<Integer, IntStream.Builder> junctions = new HashMap<>();
+    /** By peer. */
+    private final List<List<Place>> places;
 
-    GraphMaker(Plan plan, Subjects subjects, IntPredicate isOverruled) {
-        this.isOverruled = isOverruled;
-        this.plan = plan;
+    static EffectGraph graphOf(Atlas atlas) {
+        List<Mapping> mappings = atlas.numbers.mappings();
+        List<List<Head>> byMapping = IntStream.range(0, mappings.size())
+                .mapToObj(number -> List.of(Plan.heads(atlas, number, mappings.get(number))))
+                .toList();
+        List<Head> heads = byMapping.stream().flatMap(List::stream).toList();
+        GraphMaker maker = new GraphMaker(atlas, Subjects.of(atlas, heads));
+        byMapping.forEach(maker::addReaders);
+        return maker.finish(
+                byMapping.stream()
+                        .map(some -> some.stream().map(maker::entries).toList())
+                        .toList(),
+                PlaceholderTests.addTo(maker, atlas, heads),
+                ColumnFlow.echoing(atlas, heads));
+    }
+
+    private GraphMaker(Atlas atlas, Subjects subjects) {
+        this.atlas = atlas;
         this.subjects = subjects;
-        for (int number = 0; number < plan.mappings.size(); number++) {
-            Mapping mapping = plan.mappings.get(number);
-            for (Atom atom : leavesLaptop(plan, mapping) ? List.<Atom>of() : mapping.body()) {
-                int table = plan.id(mapping.source(), atom.table());
-                List<Way> ways = new ArrayList<>();
-                for (Head head : plan.heads(number)) {
-                    ways.add(new Way(head, keepsKey(table, atom, head), new Passage(atom, head), new HashMap<>()));
-                }
-                readersOfTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(new Reader(atom, ways));
-            }
+        places = atlas.numbers.peers().stream()
+                .<List<Place>>map(_ -> new ArrayList<>())
+                .toList();
+    }
+
+    private void addReaders(List<Head> heads) {
+        Mapping mapping = heads.getFirst().mapping;
+        for (Atom atom : leavesLaptop(atlas, mapping) ? List.<Atom>of() : mapping.body()) {
+            int table = atlas.id(mapping.source(), atom.table());
+            List<Way> ways = heads.stream()
+                    .map(head -> new Way(head, keepsKey(table, atom, head), new Passage(atom, head), new HashMap<>()))
+                    .toList();
+            readersOfTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(new Reader(atom, ways));
         }
     }
 
+    /** An update of a column that the head does not give as a cell may do anything. */
+    private List<int[]> entries(Head head) {
+        int[] anything = entry(head, Effect.ANYTHING);
+        return IntStream.range(
+                        Effect.LOWEST,
+                        Effect.written(head.atom.table().columns().size()))
+                .mapToObj(effect -> effect == Effect.COPIED && GuardCopies.copiedBy(head) == null
+                        ? anything
+                        : !Effect.isOfColumn(effect) || head.isCell(Effect.column(effect))
+                                ? entry(head, effect)
+                                : Effect.isCarried(effect) ? new int[0] : anything)
+                .toList();
+    }
+
+    /** A new node that is no effect on a table, and has only the edges that it is {@linkplain #lead given}. */
+    int junction() {
+        junctions.put(nodes.size(), IntStream.builder());
+        nodes.add(JUNCTION);
+        return nodes.size() - 1;
+    }
+
+    void lead(int junction, int... edges) {
+        Arrays.stream(edges).forEach(requireNonNull(junctions.get(junction)));
+    }
+
     /** A laptop is no part of any wave, so nobody waits for what it would give back. */
-    static boolean leavesLaptop(Plan plan, Mapping mapping) {
-        return plan.atlas.numbers.isLaptop(mapping.source())
-                && !mapping.source().equals(mapping.target());
+    static boolean leavesLaptop(Atlas atlas, Mapping mapping) {
+        return atlas.numbers.isLaptop(mapping.source()) && !mapping.source().equals(mapping.target());
     }
 
     /** The edges by which a change of this head enters the graph. A row that ends takes all its cells along. */
@@ -97,17 +147,24 @@ final class GraphMaker {
     }
 
     /** Follows all that has been entered. */
-    EffectGraph finish(Set<Integer> echoing) {
+    private EffectGraph finish(List<List<List<int[]>>> entries, ImmutableIntArray bindings, List<BitSet> echoing) {
         List<int[]> edges = new ArrayList<>();
-        while (edges.size() < nodes.size()) {
-            edges.add(edgesOf(nodes.get(edges.size())));
+        List<int[]> labels = new ArrayList<>();
+        BitSet uncertain = new BitSet();
+        for (int at = 0; at < nodes.size(); at++) {
+            Node node = nodes.get(at);
+            edges.add(
+                    junctions.remove(at) instanceof IntStream.Builder given
+                            ? given.build().toArray()
+                            : edgesOf(node));
+            uncertain.set(at, !node.certain.equals(node.constants));
+            int overruled = uncertain.get(at)
+                    ? number(new Node(
+                            node.table, node.certain, node.certain, node.subjectColumn, node.keyed, node.effect))
+                    : 0;
+            labels.add(new int[] {node.table, node.effect, overruled});
         }
-        return new EffectGraph(
-                nodes.stream().mapToInt(Node::table).toArray(),
-                nodes.stream().mapToInt(Node::effect).toArray(),
-                edges.toArray(int[][]::new),
-                places,
-                echoing);
+        return new EffectGraph(labels, edges, uncertain, entries, bindings, places, echoing, subjects);
     }
 
     private int[] edgesOf(Node node) {
@@ -155,8 +212,7 @@ final class GraphMaker {
     private boolean keepsKey(int table, Atom atom, Head head) {
         return typedKey(atom).equals(typedKey(head.atom))
                 && atom.table().key().stream()
-                        .allMatch(
-                                column -> Atoms.term(atom, column) != null && !plan.atlas.mayBeUnknown(table, column));
+                        .allMatch(column -> Atoms.term(atom, column) != null && !atlas.mayBeUnknown(table, column));
     }
 
     private static List<List<?>> typedKey(Atom atom) {
@@ -177,10 +233,8 @@ final class GraphMaker {
             boolean isGuarded,
             IntStream.Builder edges) {
         int next = EffectGraph.step(node(head, keepsSubject, keyed, effect), how);
-        if (plan.peer(head.mapping.target()) != plan.self
-                || effect == Effect.GATHERS
-                || (effect == Effect.REPEATS && head.repeatsParent())) {
-            edges.add(next).add(EffectGraph.ELSEWHERE);
+        if (effect == Effect.GATHERS || (effect == Effect.REPEATS && head.repeatsParent())) {
+            edges.add(next).add(EffectGraph.NOWHERE);
             return;
         }
         int rivalHead = keyed == Keyed.RIVAL ? head.id : 0;
@@ -193,24 +247,26 @@ final class GraphMaker {
     }
 
     private int node(Head head, boolean keepsSubject, Keyed keyed, int effect) {
-        Node node = new Node(
-                head.table,
-                constantsOfHead.computeIfAbsent(head, this::constants),
-                keepsSubject ? subjects.column(head) : -1,
-                keyed,
-                effect);
+        List<Term> constants = constantsOfHead.computeIfAbsent(head, GraphMaker::constants);
+        // Outside the key, a row may have another value from somebody else.
+        List<Term> certain = constants.isEmpty()
+                ? constants
+                : constants.stream().filter(term -> !head.isCell(term.column())).toList();
+        return number(
+                new Node(head.table, constants, certain, keepsSubject ? subjects.column(head) : -1, keyed, effect));
+    }
+
+    private int number(Node node) {
         return numbers.computeIfAbsent(node, _ -> {
             nodes.add(node);
             return nodes.size() - 1;
         });
     }
 
-    /** Outside the key, a row may have another value from somebody else. */
-    private List<Term> constants(Head head) {
+    private static List<Term> constants(Head head) {
         List<Term> constants = new ArrayList<>();
         for (Term term : head.atom.terms()) {
-            if (term.value() instanceof Literal(Value value)
-                    && !(head.isCell(term.column()) && isOverruled.test(head.table))) {
+            if (term.value() instanceof Literal(Value value)) {
                 Value stored =
                         head.atom.table().columns().get(term.column()).type().fitOrKeep(value);
                 constants.add(new Term(term.column(), new Literal(stored)));
@@ -220,11 +276,12 @@ final class GraphMaker {
     }
 
     private int place(Head head, int effect, boolean isGuarded, boolean isRepeatedParent, int rivalHead) {
-        Place place =
-                new Place(plan.rel(head.atom.table().name()).index, effect, isGuarded, isRepeatedParent, rivalHead);
-        if (!places.contains(place)) {
-            places.add(place);
+        Place place = new Place(head.table, effect, isGuarded, isRepeatedParent, rivalHead);
+        int peer = atlas.numbers.peersOfTables().get(head.table);
+        List<Place> ofPeer = places.get(peer);
+        if (!ofPeer.contains(place)) {
+            ofPeer.add(place);
         }
-        return places.indexOf(place);
+        return ofPeer.indexOf(place) * places.size() + peer;
     }
 }

@@ -1,9 +1,12 @@
 package org.crosswalk.core.admission.reach;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Life;
@@ -23,14 +26,16 @@ public final class Guards {
 
     private final Plan plan;
     private final Set<GuardTable> all = new LinkedHashSet<>();
+    private final SetMultimap<Integer, Integer> targets = HashMultimap.create();
 
     public Guards(Plan plan) {
         this.plan = plan;
-        for (int number = 0; number < plan.mappings.size(); number++) {
+        for (int number : plan.atlas.numbers.mappingsOf(plan.self).toArray()) {
             for (Head head :
                     plan.peer(plan.mappings.get(number).source()) == plan.self ? plan.heads(number) : new Head[0]) {
                 if (head.guard != null) {
                     all.add(tableOf(head.guard.atoms()));
+                    targets.put(plan.tag(head.guard.constant().value()), plan.peer(head.mapping.target()));
                 }
             }
         }
@@ -47,6 +52,15 @@ public final class Guards {
                         ? null
                         : plan.rel(parent.table().name())
                                 .access(List.of(parent.terms().getLast().column())));
+    }
+
+    public Stream<Access> bySubjects() {
+        return all.stream().map(GuardTable::bySubject).distinct();
+    }
+
+    /** The peers to which a guard row opens a mapping of this one, by the tag of its constant. */
+    public Stream<Integer> targetsOf(int constant) {
+        return targets.get(constant).stream();
     }
 
     /** Gives the constant and each life of every guard row that this peer has ever had for the subject. */

@@ -44,7 +44,13 @@ final class Passage {
 
     private void passRow(int effect, Onward onward) {
         boolean repeats = effect == Effect.REPEATS;
-        if (effect == Effect.GATHERS) {
+        if (effect == Effect.COPIED) {
+            if (atom.equals(GuardCopies.copiedBy(head))) {
+                onward.add(effect, BY_ROW);
+            } else if (head.needs(atom) && !GuardCopies.isGuardOf(head, atom)) {
+                passRow(Effect.APPEARS, onward);
+            }
+        } else if (effect == Effect.GATHERS) {
             if (!head.repeatsParent() && !isJoinedByAChild()) {
                 onward.add(Effect.ANYTHING, ANYHOW);
             }

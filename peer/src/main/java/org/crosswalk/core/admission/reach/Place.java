@@ -11,6 +11,10 @@ package org.crosswalk.core.admission.reach;
  *     another constant. The two are one row where they meet, and the stuck constant may take that out of a filter
  */
 public record Place(int table, int effect, boolean isGuarded, boolean isRepeatedParent, int rivalHead) {
+    Place in(int otherTable) {
+        return new Place(otherTable, effect, isGuarded, isRepeatedParent, rivalHead);
+    }
+
     public boolean isColumn() {
         return Effect.isOfColumn(effect);
     }

@@ -1,14 +1,14 @@
 package org.crosswalk.core.admission.reach;
 
-import java.util.ArrayList;
-import java.util.BitSet;
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.crosswalk.core.admission.reach.ColumnFlow.Column;
 import org.crosswalk.core.meaning.Head;
-import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Mapping.Term;
 import org.crosswalk.model.value.Expression.Variable;
@@ -18,37 +18,58 @@ import org.crosswalk.model.value.Expression.Variable;
  * other rows, also to peers that have never seen it.
  */
 final class PlaceholderTests {
-    private record Test(Column column, int[] entry) {}
+    private final Atlas atlas;
+    private final GraphMaker maker;
+    /** By peer: the node of a binding that arrives there. It leads to those of its columns. */
+    private final int[] ofPeers;
+    /** The node of a binding in a column. It leads to what that changes at once, and to the columns that it is copied to. */
+    private final Map<Column, Integer> ofColumns = new HashMap<>();
 
-    private final List<Test> tests = new ArrayList<>();
-    private final List<ColumnFlow> copies = new ArrayList<>();
-    private final Map<Column, Integer> peerOf = new HashMap<>();
-
-    PlaceholderTests(Plan plan, List<Head> heads, GraphMaker maker) {
-        for (Head head : heads) {
-            if (!GraphMaker.leavesLaptop(plan, head.mapping)) {
-                head.mapping.body().forEach(atom -> addTests(plan, atom, head, maker));
-                ColumnFlow.of(plan, head).stream()
-                        .filter(flow -> mayBeUnknown(plan, flow.from()))
-                        .forEach(copies::add);
-            }
-        }
+    private PlaceholderTests(Atlas atlas, GraphMaker maker) {
+        this.atlas = atlas;
+        this.maker = maker;
+        ofPeers = IntStream.generate(maker::junction)
+                .limit(atlas.numbers.peers().size())
+                .toArray();
     }
 
-    private static boolean mayBeUnknown(Plan plan, Column column) {
-        return plan.atlas.mayBeUnknown(column.table(), column.column());
+    /** Returns each peer's node. */
+    static ImmutableIntArray addTo(GraphMaker maker, Atlas atlas, List<Head> heads) {
+        PlaceholderTests tests = new PlaceholderTests(atlas, maker);
+        heads.stream()
+                .filter(head -> !GraphMaker.leavesLaptop(atlas, head.mapping))
+                .forEach(tests::add);
+        return ImmutableIntArray.copyOf(tests.ofPeers);
     }
 
-    private void addTests(Plan plan, Atom atom, Head head, GraphMaker maker) {
-        for (Term term : atom.terms()) {
-            Column column = new Column(plan.id(head.mapping.source(), atom.table()), term.column());
-            if (mayBeUnknown(plan, column)) {
-                peerOf.put(column, plan.peer(head.mapping.source()));
-                if (new Passage(atom, head).filters(term) || computesWith(head, term)) {
-                    tests.add(new Test(column, maker.entry(head, Effect.ANYTHING)));
+    private void add(Head head) {
+        for (Atom atom : head.mapping.body()) {
+            for (Term term : atom.terms()) {
+                Column column = new Column(atlas.id(head.mapping.source(), atom.table()), term.column());
+                if (mayBeUnknown(column) && (new Passage(atom, head).filters(term) || computesWith(head, term))) {
+                    maker.lead(node(column), maker.entry(head, Effect.ANYTHING));
                 }
             }
         }
+        ColumnFlow.of(atlas, head).stream()
+                .filter(flow -> mayBeUnknown(flow.from()))
+                .forEach(flow -> lead(node(flow.from()), node(flow.to())));
+    }
+
+    private boolean mayBeUnknown(Column column) {
+        return atlas.mayBeUnknown(column.table(), column.column());
+    }
+
+    private int node(Column column) {
+        return ofColumns.computeIfAbsent(column, _ -> {
+            int node = maker.junction();
+            lead(ofPeers[atlas.numbers.peersOfTables().get(column.table())], node);
+            return node;
+        });
+    }
+
+    private void lead(int from, int to) {
+        maker.lead(from, EffectGraph.step(to, Passage.ANYHOW), EffectGraph.NOWHERE);
     }
 
     private static boolean computesWith(Head head, Term read) {
@@ -56,26 +77,5 @@ final class PlaceholderTests {
                 .map(Term::value)
                 .anyMatch(given -> !(given instanceof Variable)
                         && !Collections.disjoint(given.slots(), read.value().slots()));
-    }
-
-    /** By peer: the places here that a binding can affect on arriving there, at once or where the placeholder was copied to. */
-    Map<Integer, BitSet> reachedFromPeers(EffectGraph graph) {
-        Map<Column, BitSet> reached = new HashMap<>();
-        tests.forEach(test -> graph.addAllReached(test.entry, reached.computeIfAbsent(test.column, _ -> new BitSet())));
-        for (boolean hasGrown = true; hasGrown; ) {
-            hasGrown = false;
-            for (ColumnFlow copy : copies) {
-                if (reached.get(copy.to()) instanceof BitSet further) {
-                    BitSet places = reached.computeIfAbsent(copy.from(), _ -> new BitSet());
-                    int before = places.cardinality();
-                    places.or(further);
-                    hasGrown |= places.cardinality() != before;
-                }
-            }
-        }
-        Map<Integer, BitSet> byPeer = new HashMap<>();
-        reached.forEach((column, places) ->
-                byPeer.computeIfAbsent(peerOf.get(column), _ -> new BitSet()).or(places));
-        return byPeer;
     }
 }

@@ -1,14 +1,12 @@
 package org.crosswalk.core.admission.reach;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Head;
-import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Seal;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Mapping.Term;
 import org.crosswalk.model.value.Expression;
@@ -19,43 +17,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * The column of each table that guards further on take for their subject: the student, where enrolments route the
  * grades. A stuck change that keeps its subject all the way comes here only if a guard was opened for that one.
+ *
+ * @param columns by table; -1 for none
+ * @param byId the tables that name their subject by an id, of which scouts know nothing
+ * @param constants those of all guards
  */
-final class Subjects {
-    private final Plan plan;
-    private final Map<Integer, Integer> columnOfTable = new HashMap<>();
-    /** The tables that name their subject by an id, of which scouts know nothing. */
-    private final Set<Integer> byId = new HashSet<>();
-
-    private final Set<Integer> allGuards = new HashSet<>();
-    private final Set<Integer> ownGuards = new HashSet<>();
-
-    Subjects(Plan plan, List<Head> heads) {
-        this.plan = plan;
-        for (Head head : heads) {
-            if (head.guard != null) {
-                int tag = plan.tag(head.guard.constant().value());
-                allGuards.add(tag);
-                if (plan.peer(head.mapping.target()) == plan.self) {
-                    ownGuards.add(tag);
-                }
-            }
+record Subjects(List<Integer> columns, BitSet byId, List<Value> constants) {
+    static Subjects of(Atlas atlas, List<Head> heads) {
+        Subjects found = new Subjects(
+                new ArrayList<>(atlas.numbers.forEachTable(() -> -1)),
+                new BitSet(),
+                constantsOf(heads).toList());
+        for (long known = -1; known < found.count(); ) {
+            known = found.count();
+            heads.forEach(head -> found.followBack(atlas, head));
         }
-        for (int known = -1; known < columnOfTable.size() + byId.size(); ) {
-            known = columnOfTable.size() + byId.size();
-            heads.forEach(this::followBack);
-        }
+        return found;
     }
 
-    private void followBack(Head head) {
+    static Stream<Value> constantsOf(List<Head> heads) {
+        return heads.stream()
+                .flatMap(head -> Stream.ofNullable(head.guard))
+                .map(guard -> guard.constant().value())
+                .distinct();
+    }
+
+    private long count() {
+        return columns.stream().filter(column -> column >= 0).count() + byId.cardinality();
+    }
+
+    private void followBack(Atlas atlas, Head head) {
         for (Atom atom : head.mapping.body()) {
-            int table = plan.id(head.mapping.source(), atom.table());
+            int table = atlas.id(head.mapping.source(), atom.table());
             for (Term term : atom.terms()) {
                 if (isSubject(term.value(), head)) {
-                    columnOfTable.putIfAbsent(table, term.column());
+                    if (columns.get(table) < 0) {
+                        columns.set(table, term.column());
+                    }
                     if (head.guard != null
                             ? !term.value().equals(new Variable(head.guard.subject()))
-                            : byId.contains(head.table)) {
-                        byId.add(table);
+                            : byId.get(head.table)) {
+                        byId.set(table);
                     }
                 }
             }
@@ -67,7 +69,8 @@ final class Subjects {
         if (head.guard != null) {
             return head.subjectColumn;
         }
-        return columnOfTable.get(head.table) instanceof Integer column && head.key.contains(column) ? column : -1;
+        Integer column = columns.get(head.table);
+        return head.key.contains(column) ? column : -1;
     }
 
     boolean isSubject(@Nullable Expression term, Head head) {
@@ -84,15 +87,7 @@ final class Subjects {
             return head.subjectPlace() < 0 || head.subjectPlace() >= named.length ? null : named[head.subjectPlace()];
         }
         int place = head.atom.table().key().indexOf(column(head));
-        boolean isReadable = place >= 0 && !byId.contains(head.table) && !Seal.isSealed(address);
+        boolean isReadable = place >= 0 && !byId.get(head.table) && !Seal.isSealed(address);
         return isReadable && address.get(place).isReal() ? address.get(place) : null;
-    }
-
-    boolean isGuardConstant(int tag) {
-        return allGuards.contains(tag);
-    }
-
-    boolean opensGuardHere(Set<Integer> tags) {
-        return !Collections.disjoint(tags, ownGuards);
     }
 }

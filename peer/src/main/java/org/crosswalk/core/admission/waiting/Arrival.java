@@ -1,8 +1,13 @@
 package org.crosswalk.core.admission.waiting;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +27,7 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Files the changes of one message or own transaction as pending, and works out from their provenance which waves they need. */
@@ -35,6 +41,8 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         SUPPLY
     }
 
+    private record Match(long tally, Tau tau, Tau member) {}
+
     private final Gate gate;
     private final Visibility visibility;
     private final Replay replay;
@@ -45,7 +53,11 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     private final Map<Tau, PendingWrite> writes = new LinkedHashMap<>(2);
     private final List<Change> mayOverrule = new ArrayList<>(0);
+    private final @Nullable RepairTies ties;
     private long roundBegan;
+
+    /** By transaction: the waves, other than its own and this one, with which counts of it are pending. */
+    private final Map<Tau, SetMultimap<Match, Tau>> pendingCounts = new HashMap<>(0);
 
     public Arrival(Gate gate, Replay replay, Tau wave, Kind kind, int via) {
         this(gate, gate.visibility(), replay, wave, kind, via);
@@ -58,6 +70,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         this.wave = wave;
         this.kind = kind;
         this.via = via;
+        ties = kind == Kind.REPAIR ? new RepairTies() : null;
         this.visibility = visibility;
     }
 
@@ -73,11 +86,21 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (kind == Kind.REMOTE || kind == Kind.REPAIR) {
             transactions.forEach(txn -> need(main(), txn));
         }
+        if (ties != null) {
+            ties.restsOn(transactions);
+        }
     }
 
     /** What it adds to its own wave. */
     public PendingWrite main() {
         return writes.get(wave) instanceof PendingWrite main ? main : write(wave);
+    }
+
+    /** Once all its changes are stored. */
+    void finish(Collection<Tau> openRepairs) {
+        if (ties != null) {
+            ties.tie(main(), writes(), gate::isOpen, openRepairs, this::write);
+        }
     }
 
     Collection<PendingWrite> writes() {
@@ -100,6 +123,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     @Override
     public long serialOf(Row row, Change change, long tally) {
         if (!row.rel.hasRows) {
+            gate.openGuards().note(row);
             return write(wave).lastSerial();
         }
         PendingWrite write = write(owner(change));
@@ -127,10 +151,13 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         if (kind != Kind.OWN) {
             noteNeeds(write, row, change);
         }
+        if (kind == Kind.REMOTE && change.kind == Change.COUNT && change.count < 0 == change.start.isNone()) {
+            needCountsItTakesBack(write, new Match(tally, change.tau, change.body.member()), change.txn);
+        }
         return write.lastSerial();
     }
 
-    /** The wave that a change shows with. A repair leaves an open transaction's events to that one. So does an own edit with what rules make of a row that is on its way. */
+    /** The wave that a change shows with. A repair leaves an unsettled transaction's events to that one. So does an own edit with what rules make of a row that is on its way. */
     private Tau owner(Change change) {
         return switch (kind) {
             case REMOTE -> wave;
@@ -138,7 +165,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 change.feed != 0 && change.kind != State.END && gate.isOpen(change.body.root())
                         ? change.body.root()
                         : wave;
-            case REPAIR -> gate.isOpen(change.txn) ? change.txn : wave;
+            case REPAIR -> gate.isOpen(change.txn) || gate.isUnsettled(change.txn) ? change.txn : wave;
             case SUPPLY ->
                 change.feed != 0 && (gate.mayNeedOpen(change.txn) || carriesOpen(change.body)) ? change.txn : wave;
         };
@@ -172,8 +199,11 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     /** A change needs the open waves that wrote what it carries, those that start or end its support, and its origin's last change of that. */
     private void noteNeeds(PendingWrite write, Row row, Change change) {
         boolean isOfOtherWave = !write.wave().equals(wave);
-        if (isOfOtherWave) {
+        if (isOfOtherWave && kind != Kind.REPAIR) {
             write.needs().add(wave);
+        }
+        if (ties != null) {
+            ties.note(row, change, write);
         }
         // A change of the past rests on what that transaction's own wave has brought, even if it is this peer's.
         if (!change.txn.equals(write.wave()) && gate.hasWrites(change.txn)) {
@@ -184,14 +214,25 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             return;
         }
         need(write, change.txn);
+        if (kind == Kind.REMOTE && carriesLaterEdit(change)) {
+            write(change.txn).needs().add(wave);
+        }
         needAuthors(write, change.body);
         needBinding(write, row);
+        needGuard(write, change);
         if (change.kind != Change.COUNT) {
             if (isOfOtherWave) {
                 precedeLater(write, row, change);
             }
             needEarlier(write, row, change);
         }
+    }
+
+    /** An edit can rest at a relay until its row's insert, or an earlier transaction of its origin, takes it along. Its own wave then lacks it. */
+    private boolean carriesLaterEdit(Change change) {
+        return change.txn.isAfter(wave)
+                && (change.txn.origin() == wave.origin() || change.body.root().equals(wave))
+                && gate.isOpen(change.txn);
     }
 
     /** If two waves rewrite one event in turn, the second's version must not show beside the one that the first has taken back. */
@@ -202,6 +243,50 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             }
             if (event.tau.equals(change.tau) && otherWaveOfStatement(write, event, change) instanceof Tau other) {
                 write.needs().add(other);
+            }
+        }
+    }
+
+    /** The same of a counted claim, whose matches would otherwise sum to none in all its versions. */
+    private void needCountsItTakesBack(PendingWrite write, Match match, Tau txn) {
+        write.needs()
+                .addAll(pendingCounts
+                        .computeIfAbsent(txn, this::countsOfOtherWaves)
+                        .get(match));
+    }
+
+    private SetMultimap<Match, Tau> countsOfOtherWaves(Tau txn) {
+        SetMultimap<Match, Tau> waves = HashMultimap.create();
+        for (Part part : Part.someOf(
+                replay.rows.batch,
+                txn,
+                serial -> visibility.pendingWave(serial) instanceof Tau other
+                        && !other.equals(wave)
+                        && !other.equals(txn))) {
+            Tau other = requireNonNull(visibility.pendingWave(part.serial()));
+            part.counts().forEach(count -> waves.put(new Match(count.tally(), count.tau(), count.member()), other));
+        }
+        return waves;
+    }
+
+    /** A sender names only the guard rows that are unsettled there. One can still wait here, with a wave whose rows it has let through. */
+    private void needGuard(PendingWrite write, Change change) {
+        Plan plan = gate.plan();
+        if (kind != Kind.REMOTE
+                || change.kind != State.START
+                || change.head == Plan.SCOUT
+                || change.key.length == 0
+                || change.feed <= 1
+                || gate.count() == 0
+                || !(gate.constants().reach().subject(change.head, change.key, change.row) instanceof Value subject)) {
+            return;
+        }
+        for (Event scout : replay.rows.get(plan.openGuards, List.of(new Value.Int(plan.tag(subject)))).events) {
+            if (scout.feed() == change.feed
+                    && scout.kind == State.START
+                    && scout.tau.isBefore(change.tau)
+                    && visibility.pendingWave(scout.born) instanceof Tau opener) {
+                need(write, opener);
             }
         }
     }

@@ -20,14 +20,23 @@ final class Completeness {
     private final Pages pages;
     private final Constants constants;
     private final LocalFacts facts;
+    private final OpenGuards guards;
     private final StaleRows staleRows;
 
-    Completeness(Plan plan, Batch batch, Pages pages, Constants constants, LocalFacts facts, StaleRows staleRows) {
+    Completeness(
+            Plan plan,
+            Batch batch,
+            Pages pages,
+            Constants constants,
+            LocalFacts facts,
+            OpenGuards guards,
+            StaleRows staleRows) {
         this.plan = plan;
         this.batch = batch;
         this.pages = pages;
         this.constants = constants;
         this.facts = facts;
+        this.guards = guards;
         this.staleRows = staleRows;
     }
 
@@ -43,7 +52,13 @@ final class Completeness {
         if (pages.isStuck(wave.stamp) && !(wave.hasShown && wave.writes.isEmpty())) {
             wave.stuckNeeds.clear();
             MissedChanges missed = new MissedChanges(
-                    plan, constants.reach(), facts, wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER);
+                    plan,
+                    constants.reach(),
+                    facts,
+                    guards,
+                    wave.stamp,
+                    excuses(wave),
+                    isRecovering ? wave.stamp : Tau.NEVER);
             for (Notice notice : missed.among(Notice.read(pages.notices(wave.stamp)))) {
                 if (notice.insert().isNone()) {
                     return Absence.of(notice);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.crosswalk.core.admission.reach.Guards;
 import org.crosswalk.core.admission.reach.Reach;
 import org.crosswalk.core.delivery.Words;
 import org.crosswalk.core.meaning.Cell;
@@ -19,16 +20,18 @@ final class Constants {
     private final Plan plan;
     private final Rows rows;
     private final Words words;
+    private final SingleSources sources;
     /** For each of this peer's tables, the columns outside the key to which a mapping gives a constant. */
     private final List<Set<Integer>> columns;
 
     private Reach reach;
     private int overruled;
 
-    Constants(Plan plan, Rows rows, Words words) {
+    Constants(Plan plan, Rows rows, Words words, Guards guards) {
         this.plan = plan;
         this.rows = rows;
         this.words = words;
+        sources = new SingleSources(plan, rows, words, guards);
         columns = Reach.constantColumns(plan);
         reach = new Reach(plan, words::isOverruled);
         overruled = words.count();
@@ -42,12 +45,25 @@ final class Constants {
         return reach;
     }
 
+    boolean hasSingleSources(int table) {
+        return words.hasSingleSources(table);
+    }
+
     boolean mayOverrule(Change change) {
+        return mayContradict(change) || sources.mayMix(change);
+    }
+
+    private boolean mayContradict(Change change) {
         return change.count > 0 && !columns.get(change.rel.index).isEmpty() && !words.isOverruled(change.rel.id);
     }
 
-    /** Once the change is stored. */
-    void check(Change change) {
+    /** Once the changes are stored. */
+    void check(List<Change> changes) {
+        sources.check(changes);
+        changes.stream().filter(this::mayContradict).forEach(this::check);
+    }
+
+    private void check(Change change) {
         State state = rows.get(change.rel, plan.open(change.row)).state();
         List<Claim> claims = new ArrayList<>(List.of(change.body));
         state.inputs().forEach(input -> claims.add(input.claim()));

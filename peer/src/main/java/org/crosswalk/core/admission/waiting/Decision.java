@@ -35,7 +35,7 @@ final class Decision {
     private final Precedence precedence;
     private final Completeness completeness;
     private final Pages pages;
-    /** By origin. An origin's window bounds them. */
+    /** By origin. An origin's window bounds them, unless they are the parts of one commit. */
     private final Map<Integer, TreeSet<Tau>> overdue = new HashMap<>();
     /** The origins whose pages it has asked for. */
     private final Set<Integer> followed = new HashSet<>();
@@ -62,6 +62,11 @@ final class Decision {
             sealed.add(all.removeFirst());
         }
         return sealed;
+    }
+
+    /** The waves of an origin whose seals are overdue, the oldest first. */
+    List<Tau> overdueOf(int origin) {
+        return overdue.get(origin) instanceof TreeSet<Tau> all ? List.copyOf(all) : List.of();
     }
 
     /** The open waves that are not sealed. */
@@ -117,7 +122,7 @@ final class Decision {
             waves.park(wave, WaveState.INCOMPLETE, absence);
             // It may have heard of this only as a guest, and would not hear of the origin's later waves.
             if (wave.writes.isEmpty() && followed.add(wave.stamp.origin())) {
-                pages.askAround(wave.stamp);
+                pages.askAround(wave.stamp, false);
             }
         } else {
             wave.become(WaveState.COMPLETE);
@@ -131,7 +136,7 @@ final class Decision {
         }
         waves.park(wave, WaveState.OVERDUE, Absence.ofSeal(wave.stamp));
         if (overdue.computeIfAbsent(wave.stamp.origin(), _ -> new TreeSet<>()).add(wave.stamp)) {
-            pages.askAround(wave.stamp);
+            pages.askAround(wave.stamp, !wave.writes.isEmpty() || !pages.isStuck(wave.stamp));
         }
     }
 

@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,15 +14,15 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.reach.Guards;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.delivery.Notice.StuckMessage;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.value.Tau;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps each wave from readers until it has its turn. It takes arrivals from the engine, and seals and notices from delivery. */
 public final class Gate implements Pages.Listener {
@@ -30,14 +31,20 @@ public final class Gate implements Pages.Listener {
     private final Rows rows;
     private final Visibility visibility;
     private final Pages pages;
+    private final Guards guards;
     private final Constants constants;
     private final KnownKeys keys;
+    private final OpenGuards openGuards;
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
     private final Decision decision;
+
+    // By origin: the marks that it has heard of up to the last decision, and since.
+    private final Map<Integer, Tau> decidedMarks = new HashMap<>();
+    private final Map<Integer, Tau> newMarks = new HashMap<>();
 
     private boolean isLoaded;
     private boolean hasNews;
@@ -50,16 +57,17 @@ public final class Gate implements Pages.Listener {
         this.rows = rows;
         this.visibility = visibility;
         this.pages = pages;
-        Guards guards = new Guards(plan);
+        guards = new Guards(plan);
 
-        constants = new Constants(plan, rows, pages.words);
+        constants = new Constants(plan, rows, pages.words, guards);
         keys = new KnownKeys(plan, batch, constants.reach());
+        openGuards = new OpenGuards(plan, batch, rows);
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, batch, constants);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
-        completeness = new Completeness(plan, batch, pages, constants, facts, staleRows);
+        completeness = new Completeness(plan, batch, pages, constants, facts, openGuards, staleRows);
         decision = new Decision(waves, precedence, completeness, pages);
         load();
     }
@@ -102,7 +110,7 @@ public final class Gate implements Pages.Listener {
     }
 
     /** Whether some reader, here or elsewhere, may not see a transaction yet. */
-    private boolean isUnsettled(Tau txn) {
+    boolean isUnsettled(Tau txn) {
         return !pages.isSealed(txn) || pages.isStuck(txn) || waves.get(txn) != null;
     }
 
@@ -125,6 +133,11 @@ public final class Gate implements Pages.Listener {
         return waves.get(stamp) instanceof OpenWave wave ? wave.writes : List.of();
     }
 
+    /** The waves of an origin whose seals are overdue, the oldest first. One mark is likely to seal them all. */
+    public List<Tau> overdueOf(int origin) {
+        return decision.overdueOf(origin);
+    }
+
     boolean mayNeedOpen(Tau stamp) {
         return isOpen(stamp) || (stamp.origin() != plan.self && waves.hasActiveBefore(stamp));
     }
@@ -141,6 +154,10 @@ public final class Gate implements Pages.Listener {
         return constants;
     }
 
+    OpenGuards openGuards() {
+        return openGuards;
+    }
+
     KnownKeys keys() {
         return keys;
     }
@@ -152,7 +169,8 @@ public final class Gate implements Pages.Listener {
     /** Stores an arrival. Its main write waits like the others, unless the caller uncovers it at once. */
     public void file(Arrival arrival, boolean mainWaits) {
         Tau main = arrival.main().wave();
-        arrival.mayOverrule().forEach(constants::check);
+        arrival.finish(precedence.openRepairs());
+        constants.check(arrival.mayOverrule());
         for (PendingWrite write : arrival.writes()) {
             write.saveParts(batch);
             for (Tau txn : write.transactions()) {
@@ -232,13 +250,25 @@ public final class Gate implements Pages.Listener {
         return !isRecovering
                 && !precedence.isLeftToRepair(stamp)
                 && pages.isSealed(stamp)
-                && (pages.isStuck(stamp) ? completeness.hasShownWhileStuck(stamp) : isLoaded);
+                && (pages.isStuck(stamp) ? completeness.hasShownWhileStuck(stamp) : isLoaded && !isJustSealed(stamp));
+    }
+
+    /** A laptop can get a wave in one frame with its seal. */
+    private boolean isJustSealed(Tau stamp) {
+        return newMarks.containsKey(stamp.origin())
+                && stamp.isAfter(decidedMarks.getOrDefault(stamp.origin(), Tau.NONE));
     }
 
     @Override
     public void noticed(Tau stamp) {
         boolean isStuck = pages.isStuck(stamp);
-        for (Tau waiter : staleRows.noticed(stamp, isStuck ? Notice.read(pages.notices(stamp)) : List.of())) {
+        List<Notice> notices = isStuck ? Notice.read(pages.notices(stamp)) : List.of();
+        notices.stream()
+                .flatMap(notice -> notice.constants().stream())
+                .distinct()
+                .flatMap(guards::targetsOf)
+                .forEach(target -> pages.invite(target, stamp.origin()));
+        for (Tau waiter : staleRows.noticed(stamp, notices)) {
             if (waves.get(waiter) != null) {
                 wake(waiter);
             }
@@ -264,6 +294,7 @@ public final class Gate implements Pages.Listener {
     @Override
     public void sealed(int origin, Tau upTo) {
         hasNews = true;
+        newMarks.put(origin, upTo);
         decision.takeOverdue(origin, upTo).forEach(this::wake);
     }
 
@@ -278,8 +309,8 @@ public final class Gate implements Pages.Listener {
     }
 
     @Override
-    public @Nullable Notice describe(int to, Tau wave, Tau insert, Change change) {
-        return noticeWriter.describe(to, wave, insert, change);
+    public Collection<Notice> describe(int to, Tau insert, Message message) {
+        return noticeWriter.describe(to, insert, message);
     }
 
     /** The writes that are to show now, in one step. A wave that this peer had shown before it lost its disk lacks nothing. */
@@ -302,6 +333,8 @@ public final class Gate implements Pages.Listener {
             }
         }
         hasNews = false;
+        decidedMarks.putAll(newMarks);
+        newMarks.clear();
         return shown;
     }
 
@@ -340,10 +373,12 @@ public final class Gate implements Pages.Listener {
 
     /** What has gone into a repair waits for what that does. */
     private Absence cause(Absence absence) {
-        return absence.isInRepair()
-                        && precedence.repairOf(absence.to()) instanceof OpenWave repair
-                        && repair.absence() instanceof Absence further
-                ? further
-                : absence;
+        if (!absence.isInRepair()) {
+            return absence;
+        }
+        return pages.stuckInRepairOf(absence.to()).stream()
+                .min(Comparator.comparing(StuckMessage::isPutOff).thenComparing(stuck -> stuck.to() != plan.self))
+                .map(stuck -> new Absence(stuck.from(), stuck.to(), stuck.isPutOff(), false))
+                .orElse(absence);
     }
 }

@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.waiting;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
@@ -17,10 +18,7 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
-import org.crosswalk.core.store.Decoder;
-import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -38,27 +36,6 @@ final class LocalFacts {
         this.rows = rows;
         this.visibility = visibility;
         this.keys = keys;
-    }
-
-    /** Whether a guard towards this peer has been opened for the subject by then. With 0, the subject is not known. */
-    boolean isGuardOpen(int subject, Tau upTo) {
-        if (subject == 0) {
-            return true;
-        }
-        Row scouts = rows.get(plan.openGuards, List.of(new Value.Int(subject)));
-        rows.reach(scouts, Tau.NONE);
-        return scouts.events.stream().anyMatch(event -> event.tau.txn().isAtMost(upTo))
-                || (batch.get(expectedKey(subject)) instanceof byte[] opener
-                        && new Decoder(opener).tau().isAtMost(upTo));
-    }
-
-    /** A guard row that is on its way counts as open, for later waves too. */
-    void expectGuard(int subject, Tau wave) {
-        batch.put(expectedKey(subject), new Encoder().tau(wave));
-    }
-
-    private static Encoder expectedKey(int subject) {
-        return Space.HERALD.key().fixed32(subject);
     }
 
     /** False if the effect can land only on a row that is here already, and none with this key's tag is here or would get news. */
@@ -104,20 +81,28 @@ final class LocalFacts {
                                 && cell.author().equals(wave));
     }
 
-    /** Whether the parents in this table of all rows that the transaction has written here have an entered value in the column. */
-    boolean areParentsFilled(Tau txn, Place place) {
+    /** The parents in this table of all rows that the transaction has written here. One that cannot be found is empty. */
+    List<Optional<Image>> parents(Tau txn, int table) {
         Tables tables = new Tables(plan, rows.present());
-        Rel parent = plan.rels.get(place.table());
+        Rel parent = plan.rels.get(table);
         return Part.allOf(batch, txn).stream()
                 .flatMap(Part::items)
                 .map(rows::get)
-                .map(row -> row.rel.isBindings() ? null : tables.row(row.rel, row.key))
+                .filter(row -> refers(row.rel.index, table))
+                .map(row -> tables.row(row.rel, row.key))
                 .filter(Objects::nonNull)
                 .flatMap(child -> child.rel().table.foreignKeys().stream()
                         .filter(key -> key.parent().equals(parent.table.name()))
-                        .map(key -> key.parentColumns().equals(parent.table.key())
-                                ? tables.row(parent, child.at(Rel.ints(key.columns())))
-                                : null))
-                .allMatch(row -> row != null && row.winner(place.column()).kind() == Cell.Kind.ENTERED);
+                        .map(key -> Optional.of(child.at(Rel.ints(key.columns())))
+                                .filter(_ -> key.parentColumns().equals(parent.table.key()))))
+                .distinct()
+                .map(key -> key.map(values -> tables.row(parent, values)))
+                .toList();
+    }
+
+    boolean refers(int child, int parent) {
+        String name = plan.rels.get(parent).table.name();
+        return plan.rels.get(child).table.foreignKeys().stream()
+                .anyMatch(key -> key.parent().equals(name));
     }
 }

@@ -5,12 +5,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.admission.reach.Place;
 import org.crosswalk.core.admission.reach.Reach;
 import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.model.value.Tau;
@@ -18,25 +21,32 @@ import org.crosswalk.model.value.Value;
 
 /** Which of one wave's stuck changes are missed here: they may reach a place that their edit has not reached by another link. */
 final class MissedChanges {
-    private record HeadEffect(int head, int kind) {}
-
     private final Plan plan;
 
     private final Reach reach;
     private final LocalFacts facts;
+    private final OpenGuards guards;
     private final Tau wave;
     private final Map<Tau, List<Excuse>> excusesByEdit;
     private final Tau guardsUpTo;
     private final Map<Place, Boolean> filledParents = new HashMap<>();
-    private final Map<HeadEffect, List<Place>> placesAtMost = new HashMap<>();
+    private final Map<Integer, List<Optional<Image>>> parents = new HashMap<>();
     private final Map<Integer, Boolean> openGuards = new HashMap<>();
 
     /** Guards that were opened after {@code guardsUpTo} do not count. */
-    MissedChanges(Plan plan, Reach reach, LocalFacts facts, Tau wave, Collection<Excuse> excuses, Tau guardsUpTo) {
+    MissedChanges(
+            Plan plan,
+            Reach reach,
+            LocalFacts facts,
+            OpenGuards guards,
+            Tau wave,
+            Collection<Excuse> excuses,
+            Tau guardsUpTo) {
         this.plan = plan;
 
         this.reach = reach;
         this.facts = facts;
+        this.guards = guards;
         this.wave = wave;
         this.guardsUpTo = guardsUpTo;
         excusesByEdit = excuses.stream().collect(Collectors.groupingBy(Excuse::edit));
@@ -45,15 +55,17 @@ final class MissedChanges {
     /** The riders that are missed, and at most one other notice, which is the last. */
     List<Notice> among(List<Notice> notices) {
         for (Notice notice : notices) {
-            if (reach.opensGuardHere(notice.constants()) && !facts.isGuardOpen(notice.subject(), guardsUpTo)) {
-                facts.expectGuard(notice.subject(), wave);
+            if (!notice.constants().isEmpty()
+                    && reach.opensGuardHere(notice.constants())
+                    && !guards.has(notice.subject(), guardsUpTo)) {
+                guards.expect(notice.subject(), wave);
             }
         }
         List<Notice> missed = new ArrayList<>();
         for (Notice notice : notices) {
             if (notice.placeholder() instanceof Value placeholder
                     ? missesBinding(notice, placeholder)
-                    : notice.effects().stream().anyMatch(effect -> misses(notice, effect))) {
+                    : misses(notice)) {
                 missed.add(notice);
                 if (notice.insert().isNone()) {
                     break;
@@ -63,19 +75,25 @@ final class MissedChanges {
         return missed;
     }
 
+    private boolean misses(Notice notice) {
+        boolean isGuardOpen = isGuardOpen(notice.subject());
+        for (Notice.Effect effect : notice.effects()) {
+            if (misses(notice, effect, isGuardOpen)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The search by route comes last, since it costs most. */
-    private boolean misses(Notice notice, Notice.Effect effect) {
+    private boolean misses(Notice notice, Notice.Effect effect, boolean isGuardOpen) {
         if (!reach.knows(notice.head())) {
             return true;
         }
         int kind = effect.kind() == Effect.ERASES ? Effect.ENDS : effect.kind();
-        List<Place> places = placesAtMost.computeIfAbsent(
-                new HeadEffect(notice.head(), kind),
-                _ -> reach.atMost(notice.head(), kind).toList());
         List<Place> lacking = new ArrayList<>(0);
-        for (Place place : places) {
-            if ((!place.isGuarded() || isGuardOpen(notice.subject()))
-                    && facts.hasRowFor(notice.key(), effect, place)
+        for (Place place : reach.atMost(notice.head(), kind, isGuardOpen)) {
+            if (facts.hasRowFor(notice.key(), effect, place)
                     && !hasLanded(notice, effect.kind(), place)
                     && !isExcused(notice, effect.kind(), place)) {
                 lacking.add(place);
@@ -87,7 +105,7 @@ final class MissedChanges {
     }
 
     private boolean isGuardOpen(int subject) {
-        return openGuards.computeIfAbsent(subject, _ -> facts.isGuardOpen(subject, guardsUpTo));
+        return openGuards.computeIfAbsent(subject, _ -> guards.has(subject, guardsUpTo));
     }
 
     /**
@@ -119,7 +137,7 @@ final class MissedChanges {
         List<Excuse> excuses = new ArrayList<>(excusesByEdit.getOrDefault(Excuse.ofEdit(notice.edit()), List.of()));
         excuses.addAll(notice.birth().clock() > 1 ? excusesByEdit.getOrDefault(notice.birth(), List.of()) : List.of());
         return excuses.stream().anyMatch(excuse -> covers(excuse, notice, effect, place))
-                || (excuses.stream().anyMatch(excuse -> refers(excuse.table(), place.table()))
+                || (excuses.stream().anyMatch(excuse -> facts.refers(excuse.table(), place.table()))
                         && hasParents(effect, place));
     }
 
@@ -139,14 +157,12 @@ final class MissedChanges {
     private boolean hasParents(int effect, Place place) {
         boolean repeats = effect == Effect.REPEATS
                 || (place.isRepeatedParent() && effect != Effect.ENDS && effect != Effect.ERASES);
-        return repeats
-                && (!place.isColumn()
-                        || filledParents.computeIfAbsent(place, _ -> facts.areParentsFilled(wave, place)));
+        return repeats && (!place.isColumn() || filledParents.computeIfAbsent(place, this::areParentsFilled));
     }
 
-    private boolean refers(int child, int parent) {
-        String name = plan.rels.get(parent).table.name();
-        return plan.rels.get(child).table.foreignKeys().stream()
-                .anyMatch(key -> key.parent().equals(name));
+    private boolean areParentsFilled(Place place) {
+        return parents.computeIfAbsent(place.table(), table -> facts.parents(wave, table)).stream()
+                .allMatch(row ->
+                        row.isPresent() && row.get().winner(place.column()).kind() == Cell.Kind.ENTERED);
     }
 }

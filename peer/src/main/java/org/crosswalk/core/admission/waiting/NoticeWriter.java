@@ -8,12 +8,14 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.admission.reach.Guards;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -40,14 +42,27 @@ final class NoticeWriter {
         this.isUnsettled = isUnsettled;
     }
 
+    Set<Notice> describe(int to, Tau insert, Message message) {
+        Set<Notice> notices = new LinkedHashSet<>();
+        PlainCopies copies = new PlainCopies(plan, rows.present(), guards, constants, isUnsettled, message.changes());
+        for (Change change : CountedRows.netChanges(plan, message.changes())) {
+            if (!copies.isRepeatedBeside(change)
+                    && describe(to, message.wave(), insert, change, copies) instanceof Notice notice) {
+                notices.add(notice);
+            }
+        }
+        return notices;
+    }
+
     /** Null if no reader can come to see anything of it. */
-    @Nullable
-    Notice describe(int to, Tau wave, Tau insert, Change change) {
+    private @Nullable Notice describe(int to, Tau wave, Tau insert, Change change, PlainCopies copies) {
         if (change.head == Plan.SCOUT) {
             return describeBinding(to, insert, change);
         }
         Value subject = constants.reach().subject(change.head, change.key, change.row);
-        List<Notice.Effect> effects = effects(wave, change);
+        List<Notice.Effect> effects = copies.has(change)
+                ? List.of(new Notice.Effect(Effect.COPIED, change.body.route()))
+                : effects(wave, change);
         return new Notice(
                 plan.self,
                 to,
@@ -143,6 +158,7 @@ final class NoticeWriter {
         if (body.exists()) {
             effects.add(new Notice.Effect(repeats ? Effect.REPEATS : Effect.APPEARS, route));
         }
+        List<Route> ofRow = routesOfCorrectedRow(wave, change);
         boolean comes = body.exists() && !repeats && change.kind != State.CHANGE;
         for (int column = 0; column < body.cells().length; column++) {
             for (Cell cell = body.cells()[column]; cell != null; cell = cell.next()) {
@@ -151,12 +167,28 @@ final class NoticeWriter {
                     // A return that begins says again what the row was entered with.
                     boolean isCarried = comes || (!body.exists() && change.kind == State.START && cell.isInsert());
                     effects.add(new Notice.Effect(
-                            isCarried ? Effect.carried(column) : Effect.written(column), cell.route()));
+                            isCarried ? Effect.carried(column) : Effect.written(column),
+                            cell.route().plusTablesOfAll(ofRow)));
                 } else if (!cell.isInsert()) {
                     effects.add(new Notice.Effect(Effect.written(column), cell.route(), cell.age()));
                 }
             }
         }
         return List.copyOf(effects);
+    }
+
+    /** A correction that follows another origin's row cannot bring that row to a table which it has come from, any more than its insert could. */
+    private List<Route> routesOfCorrectedRow(Tau wave, Change change) {
+        Claim patch = change.body;
+        if (change.kind != State.CHANGE
+                || patch.exists()
+                || patch.flags() != 0
+                || patch.birth().origin() == wave.origin()) {
+            return List.of();
+        }
+        return SourceRow.of(plan, new Tables(plan, rows.present()), change).stream()
+                .flatMap(row -> row.witnesses().stream())
+                .map(witness -> witness.claim().route())
+                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package org.crosswalk.core.admission.waiting;
 
+import com.google.common.collect.Collections2;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,6 +56,10 @@ final class Precedence {
                     wave.stamp.origin(), (_, repair) -> repair.stamp.equals(wave.stamp) ? null : repair);
         }
         strict.remove(wave.stamp);
+    }
+
+    Collection<Tau> openRepairs() {
+        return Collections2.transform(repairs.values(), Repair::stamp);
     }
 
     boolean isLeftToRepair(Tau stamp) {

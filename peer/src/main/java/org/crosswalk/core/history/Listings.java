@@ -1,0 +1,86 @@
+package org.crosswalk.core.history;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+
+/** The histories of some rows as they were listed, to be compared with what a change makes of them. */
+final class Listings {
+    private static final class Listing {
+        final NavigableMap<Tau, ListedChange> changes = new TreeMap<>();
+        Tau from = Tau.NEVER;
+        Tau cause = Tau.NONE;
+    }
+
+    private final Map<RowName, Listing> byRow = new LinkedHashMap<>();
+
+    boolean isEmpty() {
+        return byRow.isEmpty();
+    }
+
+    /** Adds the rows that an item has shown from a transaction on. What has been listed of them already stays. */
+    void add(HistorySources sources, Row item, Tau from, Tau cause, Set<Tau> leftOut) {
+        for (RowName row : new PastRows(sources, from).namesOf(item)) {
+            Listing listing = byRow.computeIfAbsent(row, _ -> new Listing());
+            if (from.isBefore(listing.from)) {
+                listing.changes.putAll(Maps.filterKeys(
+                        ListedChanges.all(sources, row, from).headMap(listing.from), at -> !leftOut.contains(at)));
+                listing.from = from;
+                listing.cause = cause;
+            }
+        }
+    }
+
+    /** Keeps what these sources no longer tell. Those rows catch up at {@code now}, which is after all that they have. */
+    void keepWhatIsLost(HistorySources sources, Tau now) {
+        byRow.forEach((row, listing) -> {
+            Table table = sources.plan().rels.get(row.table()).table;
+            listing.changes.replaceAll((_, change) -> change.fitTo(table));
+            NavigableMap<Tau, ListedChange> told = ListedChanges.all(sources, row, listing.from);
+            List<ListedChange> lost = listing.changes.values().stream()
+                    .filter(old -> !(told.get(old.at()) instanceof ListedChange other
+                            && other.fitTo(table).tells(old)))
+                    .toList();
+            if (!lost.isEmpty()) {
+                keep(sources.kept(), row, listing, lost, displacing(listing, told, lost), now);
+            }
+        });
+    }
+
+    /** The places of the late changes that would stand in the way of lost ones. What is left of those shows in the catch-up. */
+    private static List<Tau> displacing(
+            Listing listing, NavigableMap<Tau, ListedChange> told, List<ListedChange> lost) {
+        return told.values().stream()
+                .filter(late -> !listing.changes.containsKey(late.at())
+                        && lost.stream().anyMatch(old -> late.at().isBefore(old.at()) && late.overlaps(old)))
+                .map(ListedChange::at)
+                .toList();
+    }
+
+    private static void keep(
+            KeptChanges store, RowName row, Listing listing, List<ListedChange> lost, List<Tau> late, Tau now) {
+        TreeSet<Tau> places = new TreeSet<>(late);
+        lost.forEach(change -> places.add(change.at()));
+        NavigableMap<Tau, Kept> earlier = store.of(row, places.first());
+        // An earlier catch-up would now undo what is kept before it.
+        places.addAll(earlier.tailMap(places.first()).keySet());
+        List<Kept> more = new ArrayList<>();
+        for (Tau at : places) {
+            if (!(earlier.get(at) instanceof Kept.Shown)) {
+                more.add(new Kept.Shown(listing.changes.getOrDefault(at, ListedChange.nothing(at))));
+            }
+        }
+        Tau cause = late.stream().filter(at -> !earlier.containsKey(at)).reduce(listing.cause, (_, last) -> last);
+        more.add(new Kept.CatchUp(now, cause, earlier.keySet().stream().reduce(places.first(), Tau::min)));
+        store.add(row, more);
+    }
+}

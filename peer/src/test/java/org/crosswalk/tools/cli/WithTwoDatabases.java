@@ -1,0 +1,108 @@
+package org.crosswalk.tools.cli;
+
+import static org.crosswalk.host.process.TestNetwork.await;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.crosswalk.tools.postgres.Attachment;
+import org.crosswalk.tools.postgres.Database;
+import org.crosswalk.tools.sheet.Progress;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The guide's two campuses, with peers and attachments in this process. North ranks south higher, and does not share its guests' remarks. */
+@Timeout(600)
+abstract class WithTwoDatabases extends WithRegistry {
+    /** In place of 100,000. */
+    static final int MOST_ROWS = 50;
+
+    private static Postgres postgres;
+    private final Map<String, Thread> attachments = new HashMap<>();
+
+    @Override
+    Path network() {
+        return Path.of("src/test/resources/networks/attached");
+    }
+
+    @BeforeAll
+    static void startPostgres(@TempDir Path home) throws Exception {
+        postgres = new Postgres(home);
+    }
+
+    @AfterAll
+    static void stopPostgres() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
+
+    @BeforeEach
+    void createDatabases() throws Exception {
+        for (String peer : registry.network.peers().keySet()) {
+            sql("postgres", "CREATE DATABASE " + peer + " STRATEGY file_copy");
+            sql(peer, Files.readString(network().resolve("peers", peer, "schema.sql")));
+        }
+        sql("north", "ALTER TABLE guest ADD remark text");
+    }
+
+    @AfterEach
+    void dropDatabases() throws Exception {
+        for (String peer : registry.network.peers().keySet()) {
+            stopAttach(peer);
+            sql("postgres", "DROP DATABASE " + peer + " (FORCE)");
+        }
+    }
+
+    /** Returns when both sides are equal. */
+    void attach(String peer) throws Exception {
+        StringWriter output = new StringWriter();
+        Attachment attachment = new Attachment(
+                new Database(postgres.url("admin").replaceFirst("postgres$", peer), Map.of()),
+                registry.folder,
+                peer,
+                new Progress(new PrintWriter(output)),
+                MOST_ROWS);
+        Thread thread = Thread.ofPlatform().start(() -> {
+            try {
+                attachment.run();
+            } catch (IOException | InterruptedException e) {
+                System.out.println(output + e.toString());
+            }
+        });
+        attachments.put(peer, thread);
+        await("attach has started", () -> output.toString().contains("Attached") || !thread.isAlive());
+    }
+
+    void stopAttach(String peer) throws Exception {
+        for (Thread thread = attachments.remove(peer);
+                thread != null && thread.isAlive();
+                thread.join(Duration.ofMillis(100))) {
+            thread.interrupt();
+        }
+        awaitRows(
+                peer, "SELECT count(*) FROM pg_replication_slots WHERE active AND database = current_database()", "0");
+    }
+
+    String sql(String database, String statements) throws SQLException {
+        return postgres.sql(database, statements);
+    }
+
+    void awaitRows(String database, String query, String... rows) throws Exception {
+        WithAttachedPostgres.awaitText(() -> sql(database, query), String.join("\n", rows));
+    }
+
+    void awaitAtPeer(String peer, String query, String... rows) throws Exception {
+        WithAttachedPostgres.awaitText(() -> String.join("\n", registry.rows(peer, query)), String.join("\n", rows));
+    }
+}

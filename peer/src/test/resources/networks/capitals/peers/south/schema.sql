@@ -1,0 +1,1 @@
+CREATE TABLE course (code TEXT PRIMARY KEY);
