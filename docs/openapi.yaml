@@ -24,7 +24,9 @@ paths:
               properties:
                 id: {type: [string, "null"], minLength: 1, maxLength: 1000}
                 reason: {type: [string, "null"], maxLength: 1000, description: "For the history, at this peer alone."}
-                edits: {type: array, minItems: 1, maxItems: 200000, description: Up to 100000 expects and as many other edits., items: {$ref: "#/components/schemas/Edit"}}
+                or_hold: {type: boolean, description: A race with another origin for a key is settled by a hold.}
+                more: {type: boolean, description: Other peers show nothing from a true on until a false has come.}
+                edits: {type: array, maxItems: 200000, description: Up to 100000 expects and as many other edits. At least one edit unless more is false., items: {$ref: "#/components/schemas/Edit"}}
       responses:
         "200":
           description: The edits are on disk.
@@ -480,6 +482,7 @@ components:
                 properties:
                   code: {type: string}
                   message: {type: string}
+                  edits: {type: array, items: {type: integer}, description: The places of the expects whose rows are gone.}
   schemas:
     Names: {type: array, items: {type: string}}
     Value:
@@ -511,6 +514,7 @@ components:
           properties:
             op: {const: expect}
             or_merge: {type: boolean}
+            recognised_by: {$ref: "#/components/schemas/Cells"}
             table: {type: string}
             key: {$ref: "#/components/schemas/Cells"}
             row: {$ref: "#/components/schemas/Row"}

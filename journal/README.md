@@ -1,69 +1,169 @@
 # Journal
 
-One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug.
+One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug, most of them of the earlier cores.
 
-## The third core
+## Today's core, the third
+
+Begin with [third-core](third-core.md).
+
+### The whole
 
 | page | about |
 |---|---|
 | [third-core](third-core.md) | why there is a third core, and the designs that lost, with their commits |
 | [two-cores-side-by-side](two-cores-side-by-side.md) | how it lands beside the second |
+| [the-take-over](the-take-over.md) | deleting the second core, what was lost with it, and the layers of folders |
+| [third-judges](third-judges.md) | the simulator, the sequential run and the oracle of holds |
+
+### Meaning
+
+| page | about |
+|---|---|
 | [third-meaning](third-meaning.md) | transactions one at a time, with ghosts and returns |
-| [third-corrected-keys](third-corrected-keys.md) | a correction of what is a key only at home |
+| [third-coming-to-rest](third-coming-to-rest.md) | the bounds that end each transaction, and when status reports them |
+| [third-recursion](third-recursion.md) | giving what the textbook chase gives |
 | [third-equalities](third-equalities.md) | an equality that supports itself |
+| [third-corrected-keys](third-corrected-keys.md) | a correction of what is a key only at home |
+| [third-lapsed-matches](third-lapsed-matches.md) | what stays when a match ends |
+| [third-match-ends](third-match-ends.md) | which match has ended |
+| [third-held-parents](third-held-parents.md) | parents that have ended for mappings, and not for readers |
+| [third-own-edits-that-do-not-show](third-own-edits-that-do-not-show.md) | own edits that did not show |
+| [third-wrong-tables](third-wrong-tables.md) | the wrong tables that format 10 still had |
+| [third-last-wrong-answers](third-last-wrong-answers.md) | the wrong answers, leaks and runaways that format 11 still had |
+| [third-edits-beside-holds](third-edits-beside-holds.md) | new keys and course edits while a transaction is held |
+
+### Replay
+
+| page | about |
+|---|---|
 | [third-stamps](third-stamps.md) | stamps, births and points of time |
 | [third-replay](third-replay.md) | the sequential result in any order of arrival |
 | [third-pacing](third-pacing.md) | what speculation costs on a cycle |
 | [third-large-work](third-large-work.md) | large transactions and fan-outs |
+| [third-cost-of-a-row](third-cost-of-a-row.md) | what a derived row costs in the third core |
+
+### Delivery
+
+| page | about |
+|---|---|
 | [third-slow-or-absent](third-slow-or-absent.md) | the collapse under overload, and its cure |
 | [third-pages](third-pages.md) | what an outage costs, and how a seal finds its way |
-| [third-holds](third-holds.md) | deciding what a constraint holds |
-| [third-states-of-a-wave](third-states-of-a-wave.md) | a transaction's states at a peer |
-| [third-new-subjects](third-new-subjects.md) | who waits, without telling everybody of every student |
-| [third-deposits](third-deposits.md) | two copies of a log, and telling a disk's histories apart |
-| [third-repair](third-repair.md) | lost and old disks |
+| [third-backlogs](third-backlogs.md) | backlogs: who passes them, and how fast they go |
+| [third-outages-at-size](third-outages-at-size.md) | an outage among 300 peers |
+| [third-large-outages](third-large-outages.md) | why a large outage fed on itself, and a stall after a burst |
 | [third-secrets](third-secrets.md) | ciphers and keyed hashes |
+| [checking-a-neighbour](checking-a-neighbour.md) | checking a neighbour's constants and origins |
+
+### Admission
+
+| page | about |
+|---|---|
+| [third-states-of-a-wave](third-states-of-a-wave.md) | a transaction's states at a peer |
+| [third-holds](third-holds.md) | deciding what a constraint holds |
+| [third-holds-of-one-course](third-holds-of-one-course.md) | when all exams of a course are held |
+| [third-who-waits](third-who-waits.md) | the rule for waiting, and what each part of it costs |
+| [third-new-subjects](third-new-subjects.md) | who waits, without telling everybody of every student |
+| [third-outage-week](third-outage-week.md) | wrong reads and needless holds in an outage among 300 processes |
+| [third-stuck-rows](third-stuck-rows.md) | what a stuck row can do to others |
+| [third-rows-that-went-back](third-rows-that-went-back.md) | rows that went back |
+| [third-large-steps](third-large-steps.md) | large commits, steps and backlogs in slices |
+
+### Lost disks
+
+| page | about |
+|---|---|
+| [third-deposits](third-deposits.md) | two copies of a log, and telling a disk's histories apart |
+| [third-deposits-follow-rows](third-deposits-follow-rows.md) | a copy of a transaction wherever it goes |
+| [third-repair](third-repair.md) | lost and old disks |
+| [third-jobs-that-pile-up](third-jobs-that-pile-up.md) | jobs that cost more the longer they wait |
+| [transactions-in-repairs](transactions-in-repairs.md) | transactions that travel in a repair |
+| [third-first-read](third-first-read.md) | what a recovered peer shows first |
+| [status-after-a-lost-disk](status-after-a-lost-disk.md) | the status after a lost disk |
+
+### Changes and upgrades
+
+| page | about |
+|---|---|
 | [third-editions](third-editions.md) | one program for all definitions |
 | [third-line-of-editions](third-line-of-editions.md) | where those definitions are kept |
-| [third-upgrade](third-upgrade.md) | translating the logs of earlier formats |
-| [third-judges](third-judges.md) | the simulator, the sequential run and the oracle of holds |
-| [the-take-over](the-take-over.md) | deleting the second core, what was lost with it, and the layers of folders |
-| [third-old-logs](third-old-logs.md) | old placeholders and edits after an upgrade |
-| [third-lapsed-matches](third-lapsed-matches.md) | what stays when a match ends |
-| [third-stuck-rows](third-stuck-rows.md) | what a stuck row can do to others |
-| [third-large-steps](third-large-steps.md) | large commits, steps and backlogs in slices |
-| [third-deposits-follow-rows](third-deposits-follow-rows.md) | a copy of a transaction wherever it goes |
-| [third-first-read](third-first-read.md) | what a recovered peer shows first |
 | [third-leaks-and-leaving](third-leaks-and-leaving.md) | what a change of definition may send and take back |
-| [tracing-from-sayings](tracing-from-sayings.md) | `why` and `arrived` from what was sent |
+| [third-last-leaks](third-last-leaks.md) | the leaks that format 10 still had |
+| [changes-that-take-rows-back](changes-that-take-rows-back.md) | which changes need `--drop-rows` |
 | [changing-columns](changing-columns.md) | widening, renaming and dropping in place |
+| [third-upgrade](third-upgrade.md) | translating the logs of earlier formats |
+| [third-old-logs](third-old-logs.md) | old placeholders and edits after an upgrade |
+| [third-migrations](third-migrations.md) | from format 10 on, stores are migrated in place |
+
+## Around the core
+
+These decisions stand, though the older pages took their figures with an earlier core.
+
+### Many peers on one machine
+
+| page | about |
+|---|---|
+| [roofline-of-a-crowd](roofline-of-a-crowd.md) | where the time of 300 peers goes |
 | [a-host-for-300-peers](a-host-for-300-peers.md) | the tick, the copy for SQL and the hubs' heaps |
-| [checking-a-neighbour](checking-a-neighbour.md) | checking a neighbour's constants and origins |
 | [cold-crowds](cold-crowds.md) | cold crowds, and who goes first |
-| [history](history.md) | history from the timelines |
-| [people-and-rights](people-and-rights.md) | people and rights |
+| [syncs-of-a-crowd](syncs-of-a-crowd.md) | the syncs of 300 peers on one disk |
 | [planning-3000-peers](planning-3000-peers.md) | planning a network of 3,000 peers |
-| [postgres-attach](postgres-attach.md) | attaching a campus's PostgreSQL |
+| [compiled-definitions](compiled-definitions.md) | a peer loads only what concerns it, whatever the size of the network |
+| [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
+| [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
+| [store-options](store-options.md) | RocksDB's options |
+
+### For registrars
+
+| page | about |
+|---|---|
+| [tracing-from-sayings](tracing-from-sayings.md) | `why` and `arrived` from what was sent |
+| [history](history.md) | history from the timelines |
+| [kept-history](kept-history.md) | what a history would lose |
+| [people-and-rights](people-and-rights.md) | people and rights |
 | [rights-of-laptops](rights-of-laptops.md) | a laptop's rights, enforced by its campus |
 | [sheets-without-ids](sheets-without-ids.md) | sheets without ids |
-| [status-after-a-lost-disk](status-after-a-lost-disk.md) | the status after a lost disk |
-| [surrogate-week](surrogate-week.md) | the surrogate week |
-| [syncs-of-a-crowd](syncs-of-a-crowd.md) | the syncs of 300 peers on one disk |
-| [third-backlogs](third-backlogs.md) | backlogs: who passes them, and how fast they go |
-| [third-cost-of-a-row](third-cost-of-a-row.md) | what a derived row costs in the third core |
-| [third-held-parents](third-held-parents.md) | parents that have ended for mappings, and not for readers |
-| [third-holds-of-one-course](third-holds-of-one-course.md) | when all exams of a course are held |
-| [third-last-leaks](third-last-leaks.md) | the leaks that format 10 still had |
-| [third-match-ends](third-match-ends.md) | which match has ended |
-| [third-migrations](third-migrations.md) | from format 10 on, stores are migrated in place |
-| [third-outages-at-size](third-outages-at-size.md) | an outage among 300 peers |
-| [third-own-edits-that-do-not-show](third-own-edits-that-do-not-show.md) | own edits that did not show |
-| [third-rows-that-went-back](third-rows-that-went-back.md) | rows that went back |
-| [third-wrong-tables](third-wrong-tables.md) | the wrong tables that format 10 still had |
+| [shell-and-import](shell-and-import.md) | transactions in the shell, and imports |
+| [cascades](cascades.md) | why the shell and the console follow foreign keys themselves |
+| [console-across-peers](console-across-peers.md) | provenance in the browser |
 | [tools-at-a-large-campus](tools-at-a-large-campus.md) | the tools, and real ids, at a campus with two million rows |
-| [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
 
-## The second core
+### PostgreSQL
+
+| page | about |
+|---|---|
+| [postgres-spike](postgres-spike.md) | how to read PostgreSQL's log, and write beside its applications |
+| [postgres-attach](postgres-attach.md) | attaching a campus's PostgreSQL |
+| [postgres-as-a-laptop](postgres-as-a-laptop.md) | delayed, clashing and very large commits of PostgreSQL's |
+| [postgres-schemas](postgres-schemas.md) | reading what `pg_dump` writes |
+
+### Tests and measurements
+
+| page | about |
+|---|---|
+| [simulator](simulator.md) | the simulator and its judge |
+| [auditing-grading-week](auditing-grading-week.md) | judging a run under faults |
+| [surrogate-week](surrogate-week.md) | the surrogate week |
+| [damaged-files](damaged-files.md) | random damage to stores and backups |
+| [separate-machines](separate-machines.md) | separate machines |
+| [rivals](rivals.md) | comparing with SymmetricDS and PostgreSQL |
+
+### The process and its API
+
+| page | about |
+|---|---|
+| [reading-the-definition](reading-the-definition.md) | parsing schemas and mappings |
+| [ids-and-expectations](ids-and-expectations.md) | generated ids, and transactions that state what they read |
+| [sql-reads](sql-reads.md) | the copy in SQLite |
+| [checking-the-copy](checking-the-copy.md) | damage to that copy |
+| [answers-and-exports](answers-and-exports.md) | what a query means, exports and streams |
+| [credentials](credentials.md) | revoking and renewing |
+| [around-the-core](around-the-core.md) | files, sheets, paths and clients |
+
+## Earlier cores
+
+**Nothing below describes today's code.**
+
+### The second core
 
 It is deleted. These pages say what it taught.
 
@@ -83,33 +183,10 @@ It is deleted. These pages say what it taught.
 | [the-board](the-board.md) | what an outage costs the peers that only hear of it |
 | [sweeping-the-simulator](sweeping-the-simulator.md) | the wrong answers of random networks, and their causes |
 | [first-reads](first-reads.md) | when a peer that has lost its disk may serve again |
-| [leads-of-the-clients](leads-of-the-clients.md) | what became of the leads that the testers of SQL and the API left |
+| [leads-of-the-clients](leads-of-the-clients.md) | what became of the leads that the test runs of SQL and the API left |
 | [baseline](baseline.md) | the commits that later ones are measured against |
 
-## Around the core
-
-These decisions still stand. Most of their figures were taken with the first core.
-
-| page | about |
-|---|---|
-| [reading-the-definition](reading-the-definition.md) | parsing schemas and mappings |
-| [ids-and-expectations](ids-and-expectations.md) | generated ids, and transactions that state what they read |
-| [sql-reads](sql-reads.md) | the copy in SQLite |
-| [checking-the-copy](checking-the-copy.md) | damage to that copy |
-| [answers-and-exports](answers-and-exports.md) | what a query means, exports and streams |
-| [shell-and-import](shell-and-import.md) | transactions in the shell, and imports |
-| [console-across-peers](console-across-peers.md) | provenance in the browser |
-| [credentials](credentials.md) | revoking and renewing |
-| [around-the-core](around-the-core.md) | files, sheets, paths and clients |
-| [changes-that-take-rows-back](changes-that-take-rows-back.md) | which changes need `--drop-rows` |
-| [postgres-schemas](postgres-schemas.md) | reading what `pg_dump` writes |
-| [store-options](store-options.md) | RocksDB's options |
-| [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
-| [simulator](simulator.md) | the simulator and its judge |
-| [auditing-grading-week](auditing-grading-week.md) | judging a run under faults |
-| [rivals](rivals.md) | comparing with SymmetricDS and PostgreSQL |
-
-## The first core
+### The first core
 
 These describe the core of commit 8910e27, in its own words and with classes that are gone. They are kept for the traps that they record. Each says at its top what was carried over.
 

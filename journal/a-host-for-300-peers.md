@@ -31,7 +31,7 @@ The four were made together, so **what each gains by itself is not known here**.
 Both are void. The shorter tick buys latency with processor time. A further run of the second build, beside 100 more peers of another test, was late by 54 s and drained by itself.
 Its check found 10,293 rows too many, which no small judge had seen: a change of the meaning had left placeholder parents in a table that `count` did not compare.
 
-[Performance](../docs/performance.md#the-third-core) has three valid runs on a quiet machine.
+[Performance](../docs/performance.md) has later runs on a quiet machine.
 
 ## Against the prototype, in turn
 `week --peers 300 --rows 500000 --rate 5000 --seconds 60`, on another machine with 32 cores. 8a2fa4c4 is the prototype's core in the released host. 516e80b3 has these changes, and all that was mended in the core. Every run ended with 0 differences.

@@ -1,6 +1,6 @@
 # Files, sheets, paths and clients
 
-Each was found by a tester's script. None was fixed in the core.
+Each was found by a black-box script. None was fixed in the core.
 
 | fault | chosen | what else was weighed |
 |---|---|---|
@@ -13,7 +13,7 @@ Each was found by a tester's script. None was fixed in the core.
 | An `api` host with an underscore | `check` refuses what `java.net.URI` takes for no host. A definition in force still loads, and `link` may have one | Supporting it means another HTTP client than the JDK's |
 | A half close, a whole address as target, HTTP/1.0 with keep-alive | All are served | A half close looks like a client that has gone, so it still ends a change stream |
 | A date beside a text with an offset | The text is cast to a date, as in PostgreSQL and as the manual had always said | The first cure only dropped the offset, to keep 4 March unequal to its noon. It added a rule in four places, and a black-box test found at once that only midnight matched |
-| An old export, after a fill in a foreign key of several columns | `Upserts` asks what the placeholder stands for now | Sending the whole foreign key would enter its other columns as the peer's own values. A client of the API that sends a part of such a key is still refused |
+| An old export, after a fill in a foreign key of several columns | `Upserts` asks what the placeholder stands for now | Sending the whole foreign key would enter its other columns as the peer's own values. The third core follows a part of such a key by itself. `Upserts` still asks, or it would commit rows that have not changed |
 
 Allowing exponents brought a silent misread of its own: `1.250E+00` was 1250 in a file with decimal commas. The generated variants missed it, and a black-box test found it. A number with an exponent now has no thousands.
 

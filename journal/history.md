@@ -25,4 +25,4 @@ The user and the reason end the log's entry, and so are deposited with it, encry
 ## What it does not give
 
 If a late edit with an earlier stamp ends a visit, the exams entered after that stamp were never meant for the host. Their events are taken back and dropped, although readers saw the rows.
-Keeping them would survive a backup but no lost disk, and would keep rows at a peer that no mapping selects. It is a known issue.
+[A later decision](kept-history.md) keeps them. Until then it was a known issue.

@@ -1,4 +1,4 @@
-# The leads that the testers of SQL and the API left
+# The leads that the test runs of SQL and the API left
 
 Those that became bugs have their pages. The others were played on real peers at 6bd11ff6, once each.
 

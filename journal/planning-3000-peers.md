@@ -13,4 +13,4 @@ The parser, which we had suspected, took 4%.
 | after | 33 s | 118 MB |
 
 **What is left** grows with the network about linearly, so no faster algorithm will bring it down to a network of 300's. It is a quarter each for the rest of the `Atlas`, for `Reach`, and for reading the definition with its garbage.
-Only a peer that does not read the far mappings, or that keeps what it has worked out of them, can do that.
+Only a peer that does not read the far mappings, or that keeps what it has worked out of them, can do that. [Compiled definitions](compiled-definitions.md) do.

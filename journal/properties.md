@@ -1,6 +1,6 @@
 # Judging edits without the exact meaning
 
-The simulator compares the engine with a model of `docs/semantics.md`. Where that page is wrong, both are, and testers had found over thirty such faults by common sense. The properties
+The simulator compares the engine with a model of `docs/semantics.md`. Where that page is wrong, both are, and test runs had found over thirty such faults by common sense. The properties
 (`lab.properties`) put that common sense into a seeded test.
 
 ## Options
@@ -9,7 +9,7 @@ The simulator compares the engine with a model of `docs/semantics.md`. Where tha
 |---|---|
 | A second model, written from the promises | It would be another exact meaning, by the same hands, with the same blind spots. |
 | One global world of which each peer is a view | It is exact where all links go both ways and all deletes are accepted, and says nothing of overrides, hides and filters, which is where the faults were. |
-| Comparing two builds on one history | A tester did so. It finds regressions, but not what both builds get wrong. |
+| Comparing two builds on one history | A test run did so. It finds regressions, but not what both builds get wrong. |
 | Each mapping as a plain query, with a ledger of what was typed | Taken. A cell may show any value that is on offer, and may change only when its offers do. |
 
 Surrogate ids would have needed a search for a homomorphism at every step. Naming each such row by its code instead made the query plain, and a fill then changes one cell and no key.

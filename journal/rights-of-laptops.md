@@ -43,3 +43,29 @@ With renumbered students among the random edits, 12 of 400 seeds refused an hone
 The index also found a stranger who had since got the card's former key. Seeds 32 and 66 are still refused, and rightly: a student of another faculty has that card at the campus.
 
 A transaction of many messages may be passed on in part before its forbidden row arrives. It is taken back within its wave, so it never shows.
+
+## A way out of a refusal
+
+A refused transaction that deleted a row cannot be undone, and typing the row back was refused too. There were two causes. Deleting the refused row was judged against the stranger who has its key at the campus,
+although it names a birth that the campus never had, and so touches nothing. And a row that gets another key keeps the authors of its cells, so it counted as building on the refused transaction.
+But it is entered whole, and is judged whole. Letting `undo` through for refused deletes was not built: a further right would turn the verdict, and the undone delete would then take the campus's row.
+
+## Parents that are taken along
+
+With altered files, a holder who had one course could enter an exam for each student number, and was sent them all. A reference now needs a parent that the campus has had reason to send.
+
+| option | verdict |
+|---|---|
+| Ask the rights whether a child of that parent is the laptop's | A laptop with `--where` and `--may` gets more than its rights name, so honest edits would be refused |
+| Index what has been said to the laptop | A put for each row that is sent |
+| **Look for rows that have ever met a mapping to the laptop** (`TakenAlong`) | Chosen. An accepted edit notes only the rows of its match, and the last match is tried first |
+
+## A dropped column
+
+Today's rights counted for all transactions, and they do not name a dropped column. So dropping one refused each accepted transaction that had written it, with its grades, for as long as the laptop was away.
+The rights of all editions count now. `apply` also took the end of a right to only that column for a narrowing.
+
+## What no campus can tell
+
+A teacher is offline from Monday, a student leaves the faculty on Tuesday, and her grade is entered on Wednesday. A holder who hears of it on Tuesday, puts Monday's folder back and enters that grade sends the same.
+Likewise a clock that is set back looks like an insert that was made first. Refusing either would lose acknowledged edits of honest laptops, so both stay, and the manual says so.

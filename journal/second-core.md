@@ -11,7 +11,7 @@ old value, a correction on the wrong row. It was also too slow for grading week;
 
 Nothing is ever taken back. A *derivation* says that a fact comes about from a certain time on, and names the tokens that it rests on. An *end* says when a token
 stops. Both are true for ever, so they may arrive twice and in any order. The meaning is that of running all transactions one at a time, in the order of their
-stamps ([semantics](../docs/semantics.md)), and each peer runs ahead on whatever it has. What a reader sees is a separate question: an item names the transactions that
+stamps (`docs/semantics.md` at 0487a0a), and each peer runs ahead on whatever it has. What a reader sees is a separate question: an item names the transactions that
 it needs, and work that leaves something out because of another transaction says so.
 
 It replaced the first core in place. The simulator's reference was written again from the page on the meaning alone, without a look at the engine. On its first run the new
@@ -87,4 +87,4 @@ the search for needless reliances, which was at the top of the stack, had gained
 ## What it costs
 
 Waiting is stricter. The first core let any arrival of an edit excuse all of its stuck parts, which was where its half transactions came from. Without that, more is held during an outage although nothing of it
-turns out to be missing. And every match sends its own derivation of a gathered row, so a join of a table with itself on a cycle that invents keys is dearer than it was. [The guarantees](../docs/guarantees.md#known-failures) list what is left.
+turns out to be missing. And every match sends its own derivation of a gathered row, so a join of a table with itself on a cycle that invents keys is dearer than it was. [The guarantees](../docs/known-issues.md) list what is left.

@@ -9,7 +9,7 @@ The third core passed its own judges, but most black-box tests had only met the 
 |---|---|
 | Move tests over one by one, with the second core as the default | Not tried: what nobody moves stays unknown |
 | Delete the second core first | Not tried: each failure needs the question whether the second passed it |
-| **Change the default, run everything, sort the failures by area, and delete afterwards** | 78 of 266 test classes failed at first, and 14 of 151 testers' scripts |
+| **Change the default, run everything, sort the failures by area, and delete afterwards** | 78 of 266 test classes failed at first, and 14 of 151 black-box scripts |
 
 The second core's last commit is e3f583a5. Deleting it (7f44abff) left 76,700 lines of product, of which `core` has 44,500. The aims were 64,000 and 25,000.
 Tracing, large work and the upgrade each added mechanisms, and next to none was taken away.

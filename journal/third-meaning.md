@@ -10,7 +10,7 @@
 | `keys` | Facts find their row by key and root | Each root travels, and a directory is a fixpoint within a round |
 | `operations` | Going out, a match supports a row. Going back, it only updates | Memory of what was sent |
 
-The prototype ran `operations`, as two pure step functions, and we kept that. It passed 427 of the project's 451 scenarios and 93 of the models' 104. `docs/third-core-meaning.md` has the rules.
+The prototype ran `operations`, as two pure step functions, and we kept that. It passed 427 of the project's 451 scenarios and 93 of the models' 104. [The manual](../docs/meaning.md) has the rules, and `docs/semantics.md` at 5f680421 has each in the code's terms.
 
 ## Children must say the same of their parent
 

@@ -79,7 +79,8 @@ Any change of timing gives a seed another run, so the numbers name cases only fo
 It was ready 645 s after it answered, and its process had up to 1.9 GB, with a heap of at most 2 GB. It had 1.57 million rows. Its held transactions took some four minutes more to show.
 
 **The run was void.** It lacked `--audit`, so what came with the first read counted as never shown. And the check found 1,080 differences in 10.5 million rows. Those that it listed are older editions of the catalogue.
-The driver had gone on editing that at the wiped campus, and its retries were probably committed in another order. That is not verified.
+The driver had gone on editing that at the wiped campus, and its retries were committed in another order. A small campus that was kept waiting for two minutes gave 792 such differences with a clean audit,
+and its history had all 170 editions. The driver now sends the edits of one entry in their order.
 
 | phase | about | seen in samples |
 |---|---|---|
@@ -88,3 +89,7 @@ The driver had gone on editing that at the wiped campus, and its retries were pr
 | the last turn | 1 minute | It runs all edits again that came meanwhile, from the heap. The process grew from 0.7 GB here |
 
 Two minutes would need that each row costs 60 µs in all, which is less than one step of its speaker takes today.
+
+A recovering peer no longer syncs what it would be sent again. With that, on 12 peers with 11 million rows and six crowded cores, a campus of 2 million rows served again after 390 s and, in a second run, 394 s.
+The checks found 0 differences in 11.4 and 11.8 million rows. The network was another, so the gain of that change alone is not known; in a sample of the gathering, syncs took 4%.
+Both runs were still void by their timings: they lacked `--audit`, which reads all tables every 30 s.

@@ -39,7 +39,17 @@ I expected to need each stand-in's true birth, which the old row has only as a h
 Retiring it lets the others go on, and with `--keep-rows` its neighbours log their stand-ins for it.
 
 I also tried stand-ins for what a campus had *passed on*, which would have let upgraded neighbours exchange beside an old one. On the example's ring, north's grades 3 and 6 both became 5:
-west's stand-ins had no route, so their letters came home as new values. The old store has routes of mappings, and not of columns. So only what a neighbour entered itself gets a stand-in, and the wait stays.
+west's stand-ins had no route, so their letters came home as new values. The old store has routes of mappings, and not of columns. So the wait stays.
+
+For a retirement that was a loss, so there all that a neighbour had given has a stand-in now. Each of these was needed before the example's tables stayed as they were:
+
+| a stand-in | or else |
+|---|---|
+| has its true author and stamp, and as its route all columns that the old mappings read | it is a new value where it came from |
+| comes with its row if it was joined in from an older one, whoever entered that | an exam of the laptop's lost its faculty |
+| has the row's first value, and the correction after it | the correction was no news, and did not go home |
+
+A stand-in has no history. So where a peer further on holds an update, the value from before it is gone (`ConversionTest`, expected to fail). That is why upgraded campuses still do not go on with stand-ins for one that is merely late: they would trade a wait for wrong tables.
 
 ## Smaller decisions
 - **Old transactions count as sealed.** They have no waves, and travel only in repairs. Were they open until their origin's repair ends, every peer would keep all of history in the heap.

@@ -10,7 +10,7 @@ The [third core](third-core.md) began as a prototype that had replaced the secon
 | Replace in place, on a branch | No seam | Nothing lands until all of it works. The second core was made so, and met 300 processes too late |
 | A key in the network's folder | It is plainly "for a whole network" | It would be a released option of the definition, for something that is to vanish. Every test and script that writes a network would have to learn it |
 | A parameter through the host and the lab | No global state | It passes through the command line, the folder's label, the link's greeting, backups and the simulator, and must come out again |
-| **An environment variable, `CROSSWALK_CORE`** | Every peer that `up` starts inherits it. So each black-box test, lab command and tester's script runs on either core unchanged | It is global in a JVM, so one test cannot have both without saying so |
+| **An environment variable, `CROSSWALK_CORE`** | Every peer that `up` starts inherits it. So each black-box test, lab command and black-box script runs on either core unchanged | It is global in a JVM, so one test cannot have both without saying so |
 
 ## The choice
 `engine.Engine` is the interface, and `cores.CoreKind` makes the choice: the engine, the marks on a restored store, and the format's number. The third core's format is 1000, for data and for links.

@@ -1,6 +1,6 @@
 # A change of definition during an upgrade dropped old rows
 
-**Found by** the tester of changes. A laptop's exam had reached south under format 4. North and south were upgraded while the laptop was away, and their mapping then got a filter that every row passes. South lost the exam, and listed nothing.
+**Found by** the test run of changes. A laptop's exam had reached south under format 4. North and south were upgraded while the laptop was away, and their mapping then got a filter that every row passes. South lost the exam, and listed nothing.
 
 **Invariant.** An inherited fact stays until it is derived again, or until all peers are upgraded.
 

@@ -1,6 +1,6 @@
 # A changed default blanked the rows from before an upgrade
 
-**Found by** the tester of a hasty operator.
+**Found by** the test run of a hasty operator.
 
 **How it showed.** d496f29 had added a column with a default. After the upgrade the default was changed, and then `.applied` was lost, or the peer went back to the old release and was upgraded again. The column was NULL in old rows, downstream too.
 
@@ -12,4 +12,4 @@
 
 **Cost.** That one reading, in the background, for each default that is changed for the first time.
 
-**Test.** `DefaultsTest.alsoIfTheColumnCameWithALostDiskAndTheRecordOfDefinitionsIsLostLater`. The way back to d496f29 needs that release, and was played only by the tester's script.
+**Test.** `DefaultsTest.alsoIfTheColumnCameWithALostDiskAndTheRecordOfDefinitionsIsLostLater`. The way back to d496f29 needs that release, and was played only by the test run's script.

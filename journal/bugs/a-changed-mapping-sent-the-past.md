@@ -30,7 +30,7 @@ replaced values that it never had.
 **What it left.** The past goes as before if the change comes with an upgrade, if the target loses its disk before its list is in, if both lose theirs together, and for transactions that were still queued for the target.
 An entry that is listed may be sent under a new key or in another column, and a relay sends the past of all that it has gathered from a transaction if the target had any of that.
 
-**Why it was taken back.** A tester of the fixes widened a filter to a student whose later update the target then held. Her former name was past, and was not sent, so she had none. That held the old transaction
+**Why it was taken back.** A test run of the fixes widened a filter to a student whose later update the target then held. Her former name was past, and was not sent, so she had none. That held the old transaction
 that had entered her, and all its other rows left the target. Keeping back a replaced value is safe only if the target will not hold its replacement, which the source cannot know. An entered value comes before a leak.
 
-**Test.** `UnselectedValuesTest.norWhenAFilterIsWidened`, expected to fail. `WidenedFilterTest` has the tester's case.
+**Test.** `UnselectedValuesTest.norWhenAFilterIsWidened`, expected to fail. `WidenedFilterTest` has the test run's case.

@@ -1,6 +1,6 @@
 # A clash of UNIQUE values merged two rows
 
-**Found by** the tester of a registrar's term, in four ways, and by the tester of clients in a fifth. Each time two students or courses became one, a grade went to the wrong one or vanished, and nothing was held.
+**Found by** the test run of a registrar's term, in four ways, and by the test run of clients in a fifth. Each time two students or courses became one, a grade went to the wrong one or vanished, and nothing was held.
 
 **Invariant.** Two placeholders are the same only where the mappings and keys imply it.
 
@@ -11,7 +11,7 @@
 | Two exams clash on a script number, and their courses merge | Mended. A part of a key that refers to another row is identified by nothing in the referring table (`Identifier.mayIdentify`) |
 | A registrar gives a student a locker that another has | Mended. The edit is a 409 if another `UNIQUE` rule tells the two rows apart |
 | Two students arrive with one address | Mended. One rule says who a row is (`Identities`). For the name that another gives, rows only bid, and the earliest has it alone |
-| A change of address gives a student another placeholder, and loses her filled id | Mended. Fills and foreign keys are logged with the placeholder that the row came with (`Spellings`). The same happened to a course whose code was changed, wherever a laptop's rule named it too, and to a sitting whose person's id was corrected, as a tester of operations found |
+| A change of address gives a student another placeholder, and loses her filled id | Mended. Fills and foreign keys are logged with the placeholder that the row came with (`Spellings`). The same happened to a course whose code was changed, wherever a laptop's rule named it too, and to a sitting whose person's id was corrected, as a test run of operations found |
 | A course is given the code that another has just given up | Mended. It bids for that name, and the renamed row vetoes that |
 | A new course with a real id takes such a code | Mended if the renamed one has an id, which now keeps its fill. If it has none both show, but the binding is held, and the mappings take them for one. That is **open**: every real id would have to bid, which adds a verdict to each row of such a table |
 

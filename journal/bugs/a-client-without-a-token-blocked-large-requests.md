@@ -1,6 +1,6 @@
 # A client without a token blocked large requests
 
-**Found by** the tester of guards. Two idle connections announced 64 MiB each for `GET /v1/revocations`, and every import then got a 503.
+**Found by** the test run of guards. Two idle connections announced 64 MiB each for `GET /v1/revocations`, and every import then got a 503.
 
 **Invariant.** A client with no token takes nothing that others need.
 

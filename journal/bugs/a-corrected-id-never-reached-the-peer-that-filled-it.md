@@ -1,6 +1,6 @@
 # A corrected id never reached the peer that had filled it in
 
-**Found by** the third tester of the core.
+**Found by** the third test run of the core.
 
 **How it showed.** South filled in 50, and its laptop corrected that to 60. South kept 50 for good, and nothing was held or listed.
 

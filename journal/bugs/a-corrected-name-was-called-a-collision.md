@@ -1,6 +1,6 @@
 # A corrected name beside an exam was called a collision
 
-**Found by.** The tester of the core.
+**Found by.** The test run of the core.
 
 **Symptom.** One transaction corrected a student's name and entered her exam. `arrived` failed, and status said that two campuses had both inserted her.
 

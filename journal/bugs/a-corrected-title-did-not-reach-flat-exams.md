@@ -1,6 +1,6 @@
 # A corrected title did not reach flat exams at home
 
-**Found by.** A tester who compared two builds on random histories. d496f29 has it too.
+**Found by.** A test run that compared two builds on random histories. d496f29 has it too.
 
 **Symptom.** South has surrogate ids for north's courses, and corrects a title or a code. North kept the old one, and `arrived` said that it shows the new.
 

@@ -1,6 +1,6 @@
 # A correction missed one of two marks
 
-**Found by** a tester of placeholders.
+**Found by** a test run of placeholders.
 
 **How it showed.** South enters a written and an oral mark as two rows, which north keeps in one. North's correction of either never showed at south.
 

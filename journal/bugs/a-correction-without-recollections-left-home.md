@@ -1,6 +1,6 @@
 # A correction that had logged nothing for its way back left home
 
-**Found by** the tester of operations, and by the properties.
+**Found by** the test run of operations, and by the properties.
 
 **How it showed.** A host with ids of its own had a visitor's grade corrected, and home showed it. When the enrolment ended, home had the old grade again, and nothing said so.
 The correction was older than the upgrade or than the mapping back, or was made at a third campus. A corrected title went the same way in all but 1,000 exams, in an exam that came later, and after its course got another id.

@@ -1,6 +1,6 @@
 # A date with an offset was the day before
 
-**Found by** the tester of clients. `CAST('2001-03-04T00:00:00+01:00' AS DATE)` gave 3 March.
+**Found by** the test run of clients. `CAST('2001-03-04T00:00:00+01:00' AS DATE)` gave 3 March.
 
 **Cause.** `Cast` moved the time to UTC before it dropped the time of day.
 

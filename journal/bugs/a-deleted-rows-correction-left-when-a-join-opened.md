@@ -1,6 +1,6 @@
 # A deleted row's correction was sent when a join opened
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** An exam was corrected at another peer, and deleted. When the student enrolled at a third campus, that got the exam's key and the corrected grade.
 

@@ -1,6 +1,6 @@
 # A double click undid two edits
 
-**Found by** the tester of the clients, in a real browser.
+**Found by** the test run of the clients, in a real browser.
 
 **Symptom.** Under Conflicts, a double click on Undo also took back the next row's correction. An undo cannot be undone.
 

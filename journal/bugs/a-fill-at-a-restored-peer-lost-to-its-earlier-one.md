@@ -18,5 +18,5 @@
 
 **Test.** `2-a-fill-at-a-restored-peer-beats-its-earlier-one`.
 
-**Still open**, found by the tester of the operator's tools. What the lost disk had entered under the 50 is then held for its foreign key, since nothing moves it to the 60. Taking the fix back would hold what was entered under the 60 instead, and lose
+**Still open**, found by the test run of the operator's tools. What the lost disk had entered under the 50 is then held for its foreign key, since nothing moves it to the 60. Taking the fix back would hold what was entered under the 60 instead, and lose
 the later fill too. A cure would have the peer log the move by itself after its recovery, which was not tried. `3-a-fill-at-a-restored-peer-takes-the-rows-of-its-earlier-one` is a known gap.

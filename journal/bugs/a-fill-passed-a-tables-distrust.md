@@ -1,6 +1,6 @@
 # A filled id passed a table's distrust
 
-**Found by** the tester of a registrar's term.
+**Found by** the test run of a registrar's term.
 
 **How it showed.** West distrusted south for its courses. South filled in a course's id, and west showed it.
 

@@ -1,6 +1,6 @@
 # An edit of a gathered course went with its old exams
 
-**Found by.** The tester of the record of requests. d496f29 keeps these edits, so the cures for a resit that never arrived and for a note that passed to the next student had caused this.
+**Found by.** The test run of the record of requests. d496f29 keeps these edits, so the cures for a resit that never arrived and for a note that passed to the next student had caused this.
 
 **Symptom.** South gives a room to a course that north's exams state. A later exam of that course states another title, or is the first of a student who has had exams before. Once the earlier exams are deleted, the room is gone, and is listed as orphaned.
 

@@ -1,6 +1,6 @@
 # A host's exam from before the upgrade left home
 
-**Found by** the tester of operations.
+**Found by** the test run of operations.
 
 **How it showed.** Under d496f29 south entered an exam in a course that it had from north. After the upgrade north deleted the exam that gave that course, and lost south's too.
 

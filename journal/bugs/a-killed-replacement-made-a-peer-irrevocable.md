@@ -1,6 +1,6 @@
 # A killed replacement made a peer irrevocable
 
-**Found by** the tester of guards. `revoke --replace` was killed once the peer had its new files. A later `revoke` reported success, and the peer kept its links.
+**Found by** the test run of guards. `revoke --replace` was killed once the peer had its new files. A later `revoke` reported success, and the peer kept its links.
 
 **Cause.** The authority's register was saved after the peer's folder, and took a certificate from a folder only if it had none at all for that peer.
 

@@ -1,6 +1,6 @@
 # A new laptop changed which UNIQUE rule says who a row is
 
-**Found by** the tester of operations. d496f29 is right.
+**Found by** the test run of operations. d496f29 is right.
 
 **How it showed.** North's exams give south a person by her address, and her number is unknown. Once south had a laptop, north's transaction was held as `unique`, and its exams left south.
 

@@ -1,6 +1,6 @@
 # A large cascade killed its peer
 
-**Found by** following a lead of the tester of large loads. The delete of a course with 600,000 exams ran its campus out of memory after four minutes, without an answer. A client that repeats its request would do that again and again.
+**Found by** following a lead of the test run of large loads. The delete of a course with 600,000 exams ran its campus out of memory after four minutes, without an answer. A client that repeats its request would do that again and again.
 
 **Invariant.** Input past a stated limit is refused at its origin.
 

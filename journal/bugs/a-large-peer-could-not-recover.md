@@ -1,6 +1,6 @@
 # A large peer could not recover a lost disk
 
-**Found by** the testers of large loads and of disks. With 800,000 derived rows, or 500 MB of long texts, the peer or its healthy neighbour ran out of memory at every start.
+**Found by** the test runs of large loads and of disks. With 800,000 derived rows, or 500 MB of long texts, the peer or its healthy neighbour ran out of memory at every start.
 
 **Invariant.** Every page has a bound in bytes.
 

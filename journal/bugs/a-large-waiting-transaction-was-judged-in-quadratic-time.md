@@ -1,6 +1,6 @@
 # A large waiting transaction was judged in quadratic time
 
-**Found by** the tester of large loads, twice, on a crowded machine: a transaction of 100,000 rows took 311 s where 20 s is usual. A cascade of 290,000 rows showed it again.
+**Found by** the test run of large loads, twice, on a crowded machine: a transaction of 100,000 rows took 311 s where 20 s is usual. A cascade of 290,000 rows showed it again.
 
 **Cause.** The trigger is a claim on the link by which the rows are coming, as when their receiver is away or slow for four seconds. The transaction is then sealed and waits. Each turn that brought more of it, or closed
 a claim, had it judged again, and `Excuses` read all its rows so far. Each also read the list of those rows back from the disk, only to add to it.

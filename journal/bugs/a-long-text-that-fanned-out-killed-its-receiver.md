@@ -1,6 +1,6 @@
 # A long text that fanned out killed its receiver
 
-**Found by** the tester of large loads. A course's syllabus of 100 kB is repeated in each of 10,000 exams at another campus. Its edit was acknowledged, and that campus ran out of memory at every restart.
+**Found by** the test run of large loads. A course's syllabus of 100 kB is repeated in each of 10,000 exams at another campus. Its edit was acknowledged, and that campus ran out of memory at every restart.
 
 **Invariant.** What is acknowledged never kills a receiver.
 

@@ -1,6 +1,6 @@
 # A mapping back renamed invented ids, and `apply` said nothing
 
-**Found by.** The tester of an operator's year.
+**Found by.** The test run of an operator's year.
 
 **Symptom.** South had filled in a person's id and entered a phone number. A new mapping took corrected names back to north. `apply` ended with 0, the person had a new placeholder and no phone, and south's own fee was held.
 

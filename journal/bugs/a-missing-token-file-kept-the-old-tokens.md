@@ -1,6 +1,6 @@
 # A missing token file kept the old tokens
 
-**Found by** the tester of guards, who deleted `read-token` and wrote a new `token`. Both old tokens went on working.
+**Found by** the test run of guards, which deleted `read-token` and wrote a new `token`. Both old tokens went on working.
 
 **Invariant.** A credential file that cannot be read opens nothing.
 

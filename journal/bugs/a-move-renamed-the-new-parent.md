@@ -1,6 +1,6 @@
 # A move renamed the new parent
 
-**Found by** the tester of a registrar's term.
+**Found by** the test run of a registrar's term.
 
 **How it showed.** South typed "Law" into a student's placeholder department, and later moved her to Art. Art was renamed Law for all its students.
 

@@ -1,6 +1,6 @@
 # A move to a parent without an id was lost
 
-**Found by** the tester of a registrar's term.
+**Found by** the test run of a registrar's term.
 
 **How it showed.** North moved a student from Law to Art. South, which has surrogate ids and none for Art yet, kept her in Law for good.
 

@@ -1,6 +1,6 @@
 # A moved exam retitled the others of its new course
 
-**Found by** a tester of the fixes. It is a regression of [the fix for corrected titles](a-corrected-title-did-not-reach-flat-exams.md).
+**Found by** a test run of the fixes. It is a regression of [the fix for corrected titles](a-corrected-title-did-not-reach-flat-exams.md).
 
 **How it showed.** North corrected the code of a flat exam. South, which has surrogate ids for courses, sent a title back, and another exam of that course lost the title that had been typed in it. A move at south did the same.
 

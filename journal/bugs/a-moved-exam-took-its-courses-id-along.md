@@ -1,6 +1,6 @@
 # One moved exam moved all exams of its course
 
-**Found by** the tester of clients. d496f29 is right, so the cure for [a fill that was lost with an address](a-clash-of-unique-values-merged-two-rows.md) had caused it.
+**Found by** the test run of clients. d496f29 is right, so the cure for [a fill that was lost with an address](a-clash-of-unique-values-merged-two-rows.md) had caused it.
 
 **How it showed.** West filled in the id of a course whose code may be NULL. North moved one of its flat exams to another course. West's course was renamed, and all its exams with it, at north too.
 
@@ -28,7 +28,7 @@ Two cures were played on 1,200 random scripts of 14 edits, on four networks. Eac
 
 Both leave the replaced values as losers, without markers, and have `Orphans` look at the rows that were once bound to the name. `Explainer` would have to know of those losers. Neither was taken.
 
-**What the fix broke.** The tester of fixes found that own exams and a filled id now go with the name: when the origin's last exam leaves the course, or a student's address changes. An upsert that repeats the code splits the course. Those three were right
+**What the fix broke.** The test run of fixes found that own exams and a filled id now go with the name: when the origin's last exam leaves the course, or a student's address changes. An upsert that repeats the code splits the course. Those three were right
 before the fix, and wrong at d496f29. Two more cases were wrong before in other ways: a moved last exam takes own exams away, and after a corrected code one moved exam moves those of two courses.
-The fix stays. The tester judged the two about as bad, and without it a plain move that d496f29 gets right changes other students' exams in silence. The known gaps are `3-an-own-exam-stays-*`, `3-a-new-address-keeps-a-filled-id-and-an-own-exam`,
+The fix stays. The two seemed about as bad, and without it a plain move that d496f29 gets right changes other students' exams in silence. The known gaps are `3-an-own-exam-stays-*`, `3-a-new-address-keeps-a-filled-id-and-an-own-exam`,
 `3-a-course-that-is-saved-again-stays-one` and `3-a-moved-exam-takes-no-corrected-course-along`.

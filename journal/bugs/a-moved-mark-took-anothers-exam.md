@@ -1,6 +1,6 @@
 # A moved mark took the exam of another's with it
 
-**Found by** a tester of the fixes. It is a regression of [the fix for two marks](a-correction-missed-one-of-two-marks.md). With one invented id on a cycle, d496f29 fails too.
+**Found by** a test run of the fixes. It is a regression of [the fix for two marks](a-correction-missed-one-of-two-marks.md). With one invented id on a cycle, d496f29 fails too.
 
 **How it showed.** South's own mark was one row with north's of the same exam and kind. South moved it to another exam, and north's mark showed with no exam.
 

@@ -12,6 +12,6 @@ behind that campus had the end of a verdict. Such an end is named by its own tok
 **Tried, and taken back.** In 848c89b5 the end of a verdict is excused if the transaction itself inserts the stuck row, the row has come to the table by a live route, and nothing in the transaction's rows here rests on that verdict.
 Leaving such ends out of the claim would be simpler, but one can also take away another origin's value that only the stuck route has brought. An update of a tested column can still wait in this way.
 
-The tester of fixes then showed a transaction in half: through a join, the stuck end changed another row than those that the test looked at. A wrong read is worse than a wait.
+The test run of fixes then showed a transaction in half: through a join, the stuck end changed another row than those that the test looked at. A wrong read is worse than a wait.
 
 **Tests.** `VirtualFaultsTest` expects the complaint. `2-a-verdict-that-ends-anothers-value-is-waited-for` and `2-a-sheet-shows-whole-beside-a-stuck-verdict` have ends that must be waited for.

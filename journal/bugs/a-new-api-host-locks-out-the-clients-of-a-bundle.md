@@ -1,6 +1,6 @@
 # A new `api` host locked out the clients of a bundle
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** After `apply` of a new host in the authority's folder, HTTPS clients refused the peer at its old address until its bundle was changed too.
 

@@ -1,6 +1,6 @@
 # A new bundle changed the default of old rows
 
-**Found by** a tester of the operator's tools. A column came with `DEFAULT 1`, which later became 2. A laptop's bundle got only the second definition, so its old rows showed 2. After the laptop had recovered on a new bundle they showed 1, downstream too.
+**Found by** a test run of the operator's tools. A column came with `DEFAULT 1`, which later became 2. A laptop's bundle got only the second definition, so its old rows showed 2. After the laptop had recovered on a new bundle they showed 1, downstream too.
 
 **Invariant.** All that is needed to read a log is kept and deposited with it.
 

@@ -1,6 +1,6 @@
 # A new column in a mapping orphaned the filled ids
 
-**Found by** the tester of changes. A mapping that invents a person's id came to carry the e-mail address too. The person came back under another placeholder, without the id and the corrected name that south had entered, and south's own fee was held.
+**Found by** the test run of changes. A mapping that invents a person's id came to carry the e-mail address too. The person came back under another placeholder, without the id and the corrected name that south had entered, and south's own fee was held.
 
 **Cause.** An invented key that no `UNIQUE` rule names is named by the mapping, the variable and the variable's number. Any new variable in the body moves that number.
 

@@ -1,6 +1,6 @@
 # A new mapping sent the whole past
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** A new laptop with `--where` had on its disk students who had been deleted or had left its filter before it existed, with their grades and former names.
 

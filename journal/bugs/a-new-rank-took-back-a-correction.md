@@ -1,6 +1,6 @@
 # A new rank took back a correction of a joined value
 
-**Found by.** The tester of the change that caused it.
+**Found by.** The test run of the change that caused it.
 
 **Symptom.** South corrects the faculty in a result, and later ranks north above itself. North's faculty was back. If any peer distrusts south, so was any value that south had corrected.
 

@@ -1,6 +1,6 @@
 # A number passed for a condition
 
-**Found by** the tester of clients. `DELETE FROM exam WHERE student = 1 OR 2` deleted every exam.
+**Found by** the test run of clients. `DELETE FROM exam WHERE student = 1 OR 2` deleted every exam.
 
 **Cause.** `Conditions.truth` took an integer for a truth value, as SQLite does.
 

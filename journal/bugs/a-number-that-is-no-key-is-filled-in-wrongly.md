@@ -1,6 +1,6 @@
 # A number that is no key is filled in wrongly (open)
 
-**Found by** the tester of clients, on real peers. d496f29 shows it too.
+**Found by** the test run of clients, on real peers. d496f29 shows it too.
 
 **How it shows.** Theses refer to a course by an invented `UNIQUE` number that is not its primary key. Filling that in is refused as `foreign_key`. With `ON UPDATE CASCADE` it goes through, and a thesis that moves takes the number to another course.
 

@@ -1,6 +1,6 @@
 # A parent lifted all its holds in one trial
 
-**Found by** following a lead of the tester of large loads. 600,000 exams were held for one missing course. When it came, their campus had them all in its heap at once, for 36 s.
+**Found by** following a lead of the test run of large loads. 600,000 exams were held for one missing course. When it came, their campus had them all in its heap at once, for 36 s.
 
 **Invariant.** What a peer has in its heap at once does not grow with what it has to show.
 

@@ -1,6 +1,6 @@
 # A peer that is newer than the copy of the secrets could not be revoked
 
-**Found by** the tester of the operator's tools. A laptop was added after `secrets/` had been copied, and the copy was put back. `up` gave the laptop second keys, and `revoke` revoked only those.
+**Found by** the test run of the operator's tools. A laptop was added after `secrets/` had been copied, and the copy was put back. `up` gave the laptop second keys, and `revoke` revoked only those.
 
 **Cause.** The authority makes keys for any peer of the definition that its register lacks, and a link accepts any certificate of the authority that is not revoked.
 

@@ -1,6 +1,6 @@
 # A peer that is newer than the copy of the secrets got second keys
 
-**Found by** the tester of the operator's tools, with [its revocation](a-peer-newer-than-the-copy-of-secrets-cannot-be-revoked.md).
+**Found by** the test run of the operator's tools, with [its revocation](a-peer-newer-than-the-copy-of-secrets-cannot-be-revoked.md).
 
 **Seen.** A laptop was added after `secrets/` had been copied, and the copy was put back. `up` made new keys for the laptop and started a twin, which could not read the laptop's stored log.
 

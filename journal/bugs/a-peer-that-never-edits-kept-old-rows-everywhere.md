@@ -1,6 +1,6 @@
 # A peer that never edits kept old rows everywhere
 
-**Found by** the tester of the operator's tools. After an upgrade from format 4, rows under their old placeholder names stayed beside the new ones, also once their sources were deleted. The network had one reader that had never run the old release.
+**Found by** the test run of the operator's tools. After an upgrade from format 4, rows under their old placeholder names stayed beside the new ones, also once their sources were deleted. The network had one reader that had never run the old release.
 
 **Cause.** Inherited rows go once every peer's upgrade is stable, and only a conversion sealed that repair. A peer that started blank sealed nothing until its first transaction.
 

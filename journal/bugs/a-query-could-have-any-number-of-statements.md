@@ -1,6 +1,6 @@
 # A query could have any number of statements
 
-**Found by** the tester of guards. Two bodies of 64 MiB, made of one-letter statements, took a peer with almost no data to 2.2 GiB.
+**Found by** the test run of guards. Two bodies of 64 MiB, made of one-letter statements, took a peer with almost no data to 2.2 GiB.
 
 **Cause.** Only the body's bytes had a limit, and each statement of four bytes became a string of some fifty.
 

@@ -1,6 +1,6 @@
 # A query ended the peer while SQLite prepared it
 
-**Found by** the tester of guards, twice. Sixty `WITH` queries, each of which wraps the last one's column in 90 calls, ended the process with a segmentation fault. Forty, each of which names that column three times, took memory outside the heap without end. The read token is enough for both.
+**Found by** the test run of guards, twice. Sixty `WITH` queries, each of which wraps the last one's column in 90 calls, ended the process with a segmentation fault. Forty, each of which names that column three times, took memory outside the heap without end. The read token is enough for both.
 
 **Invariant.** A query is bounded in time, memory and depth, whatever SQLite does with it.
 

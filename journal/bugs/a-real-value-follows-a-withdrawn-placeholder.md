@@ -1,6 +1,6 @@
 # A real value follows a withdrawn placeholder (open)
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** South had a visitor with a placeholder for her passport. The visit ended, north filled in the number later, and south was sent it.
 

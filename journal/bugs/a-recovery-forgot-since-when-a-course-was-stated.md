@@ -1,6 +1,6 @@
 # After a recovery, an edit of a gathered course went with the old exams
 
-**Found by.** The tester of the record of requests, and the tester of an operator's year.
+**Found by.** The test run of the record of requests, and the test run of an operator's year.
 
 **Symptom.** South gives a room to a course that north's exams state. North recovers a lost disk, enters a new exam in that course and deletes the old ones. The course never left, but its room is gone.
 No fault was needed if the mapping was younger than the exams, if another mapping began to gather them, or after an upgrade.

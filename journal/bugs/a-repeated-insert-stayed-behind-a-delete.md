@@ -1,6 +1,6 @@
 # An insert that repeated a gathered row stayed behind a delete
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** North deleted a result that it gathers from south's attempts. A resit with the same grade never arrived. Likewise a new exam in a course that the host had deleted was held for want of it.
 

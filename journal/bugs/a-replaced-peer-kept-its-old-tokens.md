@@ -1,6 +1,6 @@
 # A replaced peer kept its old tokens
 
-**Found by** the tester of guards. West was down during `revoke west --replace`. On its return, its old tokens still read and committed.
+**Found by** the test run of guards. West was down during `revoke west --replace`. On its return, its old tokens still read and committed.
 
 **Cause.** A revoked certificate was refused at the handshake, so only a peer whose link was up at the time was sent the roster that says so.
 

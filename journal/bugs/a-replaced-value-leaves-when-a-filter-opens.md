@@ -1,6 +1,6 @@
 # A replaced value is sent when a filter opens (open)
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** One peer replaced another's note, and the row entered a filter later. The target got both notes, and `why` printed the one that had lost.
 

@@ -1,6 +1,6 @@
 # A resit in one transaction keeps the old exam (open)
 
-**Found by** the tester of the core, on real peers. d496f29 shows it too.
+**Found by** the test run of the core, on real peers. d496f29 shows it too.
 
 **How it shows.** A host whose deletes are accepted deletes an exam and enters another under its key, in one transaction. Home keeps the old remark, and has the whole old exam back once the resit is withdrawn.
 

@@ -1,6 +1,6 @@
 # A restored authority undid revocations
 
-**Found by** the tester of guards. `secrets/` was put back from a copy that was older than a revocation. `renew --now` then emptied every peer's list, and a campus with a new bundle linked to the revoked laptop.
+**Found by** the test run of guards. `secrets/` was put back from a copy that was older than a revocation. `renew --now` then emptied every peer's list, and a campus with a new bundle linked to the revoked laptop.
 
 **Invariant.** A revocation is never undone by a restore.
 

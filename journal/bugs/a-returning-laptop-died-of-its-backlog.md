@@ -1,6 +1,6 @@
 # A returning laptop died of its backlog
 
-**Found by** the tester of large loads. A campus entered 700,000 exams in sheets of 1,000 while its laptop was offline. The laptop then ran out of memory, and again after each restart.
+**Found by** the test run of large loads. A campus entered 700,000 exams in sheets of 1,000 while its laptop was offline. The laptop then ran out of memory, and again after each restart.
 
 **Invariant.** What a peer has in its heap at once does not grow with what it has to show.
 

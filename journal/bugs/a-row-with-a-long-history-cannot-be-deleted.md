@@ -1,6 +1,6 @@
 # A row with a long history cannot be deleted (open)
 
-**Found by** following a lead of the tester of the API, about a value of 60 MiB that is updated on a cycle.
+**Found by** following a lead of the test run of the API, about a value of 60 MiB that is updated on a cycle.
 
 **Symptom.** After 120 versions of a text of 2 MB, the delete of its row is a 413, whose advice to split the transaction cannot be followed. With 60 MiB, the fourth update is. Nothing is lost.
 

@@ -1,6 +1,6 @@
 # A second correction of a code held an own exam
 
-**Found by** a tester of the clients.
+**Found by** a test run of the clients.
 
 **How it showed.** South numbered north's course, corrected its code, entered an exam in it, and corrected the code again. It then held its own exam as `unique`, and the correction as `not_null`.
 

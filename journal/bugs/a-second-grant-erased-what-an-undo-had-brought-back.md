@@ -1,6 +1,6 @@
 # A second grant erased what an undo had brought back
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The test run of the operator's tools.
 
 **Symptom.** North listed south under `accept_deletes`, and south deleted an exam. North withdrew the grant, and south undid its delete. When north listed south again, the exam went everywhere.
 

@@ -1,6 +1,6 @@
 # A shortened key split a transaction, and stopped its deletes
 
-**Found by** a tester of [the fix for shortened keys](correction-misses-a-shortened-key.md).
+**Found by** a test run of [the fix for shortened keys](correction-misses-a-shortened-key.md).
 
 | how it showed | cause | fix |
 |---|---|---|

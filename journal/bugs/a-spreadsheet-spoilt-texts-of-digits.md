@@ -1,6 +1,6 @@
 # The import wrote what a spreadsheet had made of a text of digits
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** National numbers in a `TEXT` column were exported, opened and saved. `import --upsert` wrote `1.99801E+11` over each, at both campuses. `007` would have become `7`.
 

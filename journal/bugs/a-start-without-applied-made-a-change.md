@@ -1,6 +1,6 @@
 # Without `.applied`, a start put a draft into force
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The test run of the operator's tools.
 
 **Symptom.** The file was deleted while a retirement was being previewed. Restarting one peer, or making a laptop or a bundle, retired that peer at all that ran.
 

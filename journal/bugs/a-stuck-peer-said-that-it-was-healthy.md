@@ -1,6 +1,6 @@
 # A stuck peer said that it was healthy
 
-**Found by** the testers of the API and of plain use. During a deadlock, and during turns that never ended, `/v1/health` answered 200, and `/v1/status` did not answer.
+**Found by** the test runs of the API and of plain use. During a deadlock, and during turns that never ended, `/v1/health` answered 200, and `/v1/status` did not answer.
 
 **Cause.** Health takes no turn of the engine, so that a busy peer passes. Nothing told busy from stuck.
 

@@ -1,6 +1,6 @@
 # A student with exams could be deleted
 
-**Found by** the tester of operations. d496f29 shows it too, and 8910e27 does not.
+**Found by** the test run of operations. d496f29 shows it too, and 8910e27 does not.
 
 **How it showed.** At a campus with a laptop and invented course ids, the delete of a student who has an exam was often a 200. The sheet that had brought her exam was then held, and all its grades left.
 

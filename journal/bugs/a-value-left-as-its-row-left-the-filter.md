@@ -1,6 +1,6 @@
 # A value was sent as its row left the filter
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** Another peer moved a student out of a filter and gave her a note, in one update. The filter's target had the note on its disk.
 

@@ -19,6 +19,6 @@ shared cores both count.
 The limit is 200 million. Of seeds 0 to 1199, the old limit called eight slow on that machine, and six of those are over the new one. The other two have 26 and 81 million.
 One kept seed has 302 million in the 3 to 4.5 s that it takes on a quiet machine, and so has a limit of its own, 335 million, which is five seconds at its slowest rate.
 
-**Cost.** The lab attaches an agent to its own JVM. A loop in `plan` or `value` is not counted, since the reference model runs those too, so a case that has not ended in 20 minutes is given up. The tester of clients judged the count repeatable, and for those reasons not quite as strict as the time was.
+**Cost.** The lab attaches an agent to its own JVM. A loop in `plan` or `value` is not counted, since the reference model runs those too, so a case that has not ended in 20 minutes is given up. A test run of clients found the count repeatable, and for those reasons not quite as strict as the time was.
 
 **Test.** `SimulationTest.aCaseThatWorksPastItsLimitIsSlow`.

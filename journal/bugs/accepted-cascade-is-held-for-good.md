@@ -1,6 +1,6 @@
 # A withdrawal was held for good, though each of its deletes was accepted
 
-**Found by** the tester of plain use, with surrogate ids, and by the tester who played a term as a user, with a filtered laptop.
+**Found by** the test run of plain use, with surrogate ids, and by the test run that played a term as a user, with a filtered laptop.
 
 **How it showed.** North deleted a student or a course, and the cascade deleted an exam that a neighbour had entered. The neighbour accepts north's deletes, and yet kept the exam and held the transaction as `foreign_key`.
 

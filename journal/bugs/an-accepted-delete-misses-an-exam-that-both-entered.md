@@ -1,6 +1,6 @@
 # An accepted delete misses an exam that both entered (open)
 
-**Found by** the tester of the core, on real peers. d496f29 shows it too.
+**Found by** the test run of the core, on real peers. d496f29 shows it too.
 
 **How it shows.** Both campuses enter one exam, and the host deletes it. Home keeps it if the host's course has a real id.
 

@@ -1,6 +1,6 @@
 # An accepted delete showed after the rest of its transaction
 
-**Found by** a tester of the core.
+**Found by** a test run of the core.
 
 **Seen.** A desk moved an exam to another course while its home, which accepts the desk's deletes, was offline. The campus between them showed the exam under both courses, and listed no hold.
 

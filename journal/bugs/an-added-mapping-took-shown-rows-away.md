@@ -1,6 +1,6 @@
 # An added mapping took shown rows away
 
-**Found by** the tester of the operator's tools, in three forms. All came with [keeping a new mapping's past back](a-new-mapping-sent-the-whole-past.md).
+**Found by** the test run of the operator's tools, in three forms. All came with [keeping a new mapping's past back](a-new-mapping-sent-the-whole-past.md).
 
 | what was added | what was held | what happened |
 |---|---|---|

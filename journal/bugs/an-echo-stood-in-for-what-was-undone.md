@@ -1,6 +1,6 @@
 # An echo stood in for what was undone
 
-**Found by.** The tester of the core.
+**Found by.** The test run of the core.
 
 **Symptom.** South has ids for its courses, and exams go to north and back. While north was away, south undid an exam or a regrade. The answer was 200, and nothing changed.
 A grade that was then typed into the exam went with it when north returned.

@@ -1,6 +1,6 @@
 # An edit that cannot be split was refused as too large
 
-**Found by** the tester of the limits on own transactions. d496f29 takes the edit.
+**Found by** the test run of the limits on own transactions. d496f29 takes the edit.
 
 **Seen.** A peer's own mapping repeats a text of 100 kB in 2,200 rows. Setting that one cell to a short text was a 413, which advised several transactions.
 

@@ -1,6 +1,6 @@
 # An edit was refused because its transaction unbound its row
 
-**Found by** the tester of plain use, and listed as a limit at first.
+**Found by** the test run of plain use, and listed as a limit at first.
 
 **How it showed.** One transaction regraded an exam and gave its course another code. It got `missing_row`, although the two edits passed one after the other.
 

@@ -1,6 +1,6 @@
 # An exam that is entered again lacks its faculty (open)
 
-**Found by** the tester of the core, on real peers. d496f29 shows it too.
+**Found by** the test run of the core, on real peers. d496f29 shows it too.
 
 **How it shows.** A laptop deletes an exam and enters it again before the delete has come back. Its faculty stays NULL there, while the campus shows it.
 

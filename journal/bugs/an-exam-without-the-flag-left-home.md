@@ -1,6 +1,6 @@
 # A host's exam without the flag left home
 
-**Found by** a tester of the fixes, and reproduced on real peers that were upgraded from d496f29. The same cause was then found in plain use.
+**Found by** a test run of the fixes, and reproduced on real peers that were upgraded from d496f29. The same cause was then found in plain use.
 
 **How it showed.** South had entered an exam in a course from north. North deleted what gave the course, south held that, and north lost south's exam. It took an exam that was older than the upgrade or than the mapping back, or one that had been entered under an own parent and then moved.
 

@@ -1,6 +1,6 @@
 # An id in a text column holds its real value (open)
 
-**Found by** the tester of clients, on real peers. d496f29 shows it too.
+**Found by** the test run of clients, on real peers. d496f29 shows it too.
 
 **How it shows.** A placeholder id is copied into a `TEXT` column. The transaction that brings the real id is held as `type`, with its grades.
 

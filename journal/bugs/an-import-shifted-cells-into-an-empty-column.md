@@ -1,6 +1,6 @@
 # An import shifted cells into an empty last column
 
-**Found by** the tester of clients. Under the header `student,grade,note`, the line `1,8,5,` went in as grade 8 with the note `5`.
+**Found by** the test run of clients. Under the header `student,grade,note`, the line `1,8,5,` went in as grade 8 with the note `5`.
 
 **Cause.** `RowReader` let any number of empty cells pass beyond the header.
 

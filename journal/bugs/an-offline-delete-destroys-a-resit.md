@@ -1,6 +1,6 @@
 # An offline delete destroys a resit (open)
 
-**Found by** the tester of the core, on real peers. d496f29 shows it too.
+**Found by** the test run of the core, on real peers. d496f29 shows it too.
 
 **How it shows.** Home deletes an exam and enters the resit under its key. A laptop that is offline, and whose deletes are accepted, then deletes the exam that it still sees. The resit goes everywhere, and nothing is listed.
 

@@ -1,6 +1,6 @@
 # An offline grade misses a corrected id (open)
 
-**Found by** the tester of the core, on real peers. d496f29 shows it too.
+**Found by** the test run of the core, on real peers. d496f29 shows it too.
 
 **How it shows.** A laptop enters a grade under a filled id, which its campus corrects meanwhile. The grade is held for good, also at the laptop.
 

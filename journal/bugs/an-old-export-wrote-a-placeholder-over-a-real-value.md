@@ -1,6 +1,6 @@
 # An old export wrote a placeholder over a real value
 
-**Found by** the tester of clients, once and by hand. An export had a placeholder for an exam's examiner. The real examiner came, and `import --upsert` of that file put the placeholder back. A scenario repeated it at once.
+**Found by** the test run of clients, once and by hand. An export had a placeholder for an exam's examiner. The real examiner came, and `import --upsert` of that file put the placeholder back. A scenario repeated it at once.
 
 **Invariant.** In a cell, a real value beats a placeholder.
 

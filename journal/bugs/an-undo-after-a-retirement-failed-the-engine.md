@@ -1,6 +1,6 @@
 # An undo after a retirement failed the engine
 
-**Found by.** The tester of an operator's year.
+**Found by.** The test run of an operator's year.
 
 **Symptom.** North had deleted a laptop's row, and the laptop was retired. The undo of that delete made north `failed`. Its client was told to send it again, and while it did, 72 of another client's 74 edits were refused.
 

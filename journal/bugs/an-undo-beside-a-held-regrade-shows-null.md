@@ -1,6 +1,6 @@
 # An undo beside a held regrade shows NULL (open)
 
-**Found by.** The tester of the core.
+**Found by.** The test run of the core.
 
 **Symptom.** South has corrected an 8, and holds north's regrade of it. Undoing the correction leaves the cell empty until the hold lifts.
 

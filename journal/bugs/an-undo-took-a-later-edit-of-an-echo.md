@@ -1,6 +1,6 @@
 # An undo of an insert took a later edit of what had come back
 
-**Found by.** The tester of that change.
+**Found by.** The test run of that change.
 
 **Symptom.** North's student came back with an empty address, and north entered the city. Undoing the insert gave 200, and the city was gone everywhere.
 

@@ -1,6 +1,6 @@
 # An undo under a held delete never reached home
 
-**Found by** the tester of clients.
+**Found by** the test run of clients.
 
 **How it showed.** South's own exams kept a course whose end it held. It changed the title and undid that. North kept the undone title, or had NULL.
 

@@ -1,6 +1,6 @@
 # An undo was acknowledged, and held for good at its own peer
 
-**Found by.** The tester of the record of requests.
+**Found by.** The test run of the record of requests.
 
 **Symptom.** South, whose grades are `NOT NULL`, undid its correction after north had cleared the grade beneath. It got a 200, went on showing the correction, and listed its own undo as held. West showed NULL.
 

@@ -1,6 +1,6 @@
 # The undo of a code emptied a later grade
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** South corrected a course's code, regraded an exam in it, and undid the code. For half of the courses the grade was then NULL at south, and the old one at home.
 

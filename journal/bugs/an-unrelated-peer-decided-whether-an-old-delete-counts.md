@@ -1,6 +1,6 @@
 # An unrelated peer decided whether an old delete counts
 
-**Found by** a tester of the operator's tools. A laptop deleted one of north's exams, and north later listed it under `accept_deletes`. The exam stayed, unless any other peer had listed the laptop at the time. Then it went at the `apply`.
+**Found by** a test run of the operator's tools. A laptop deleted one of north's exams, and north later listed it under `accept_deletes`. The exam stayed, unless any other peer had listed the laptop at the time. Then it went at the `apply`.
 
 **Invariant.** What a delete does at an origin depends on that origin's trust alone.
 

@@ -1,6 +1,6 @@
 # An upgrade made no copy of the register
 
-**Found by** the tester of the operator's tools.
+**Found by** the test run of the operator's tools.
 
 **Symptom.** After an upgrade, an older `secrets/` still gave a laptop second keys, although the changelog said that `.issued` stops that.
 

@@ -1,6 +1,6 @@
 # An upgrade with a new column hid the old rows
 
-**Found by** the tester of changes. A laptop of format 4 was first started with this release on a schema with a new `NOT NULL` column that has a default. It held all of north's rows as `not_null` until north was upgraded too.
+**Found by** the test run of changes. A laptop of format 4 was first started with this release on a schema with a new `NOT NULL` column that has a default. It held all of north's rows as `not_null` until north was upgraded too.
 
 **Invariant.** A row that is older than a column shows that column's default.
 

@@ -1,6 +1,6 @@
 # An upsert took a seat for a student
 
-**Found by** the tester of the clients.
+**Found by** the test run of the clients.
 
 **Symptom.** A file moved one student from seat 2 to seat 9. The untouched line of student 2 was entered whole, and her 76 became 70 at home.
 

@@ -1,6 +1,6 @@
 # Any neighbour could bind any placeholder
 
-**Found by** the tester of guards, in the code.
+**Found by** the test run of guards, in the code.
 
 **Cause.** `Customs` checked a row against the sender's mappings, but a binding only for its form.
 

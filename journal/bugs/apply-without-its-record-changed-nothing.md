@@ -1,6 +1,6 @@
 # Without `.applied`, `apply` changed nothing and ended with 0
 
-**Found by.** The tester of an operator's year.
+**Found by.** The test run of an operator's year.
 
 **Symptom.** A narrowed filter was not in force, and the row that it excludes left the campus.
 

@@ -1,6 +1,6 @@
 # `arrived` missed a grade that a later enrolment sent
 
-**Found by.** The tester of the core.
+**Found by.** The test run of the core.
 
 **Symptom.** An exam was entered before its enrolment. While the host was away, `arrived` said that it was not meant for there, and succeeded.
 

@@ -1,6 +1,6 @@
 # `arrived` vouches for values that have gone, and waits for one that changes nothing (open)
 
-**Found by** the testers of the core (the last two rows) and of clients.
+**Found by** the test runs of the core (the last two rows) and of clients.
 
 **Invariant.** `arrived` exits with 0 only if the transaction's effects show wherever they should, and does so once they do.
 

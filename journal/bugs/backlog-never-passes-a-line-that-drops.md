@@ -1,6 +1,6 @@
 # A backlog never passed a slow line that dropped
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** On a line of 128 kbit/s that dropped every 20 s, a laptop sent 1.5 MB over five connections, and none of its 400 sheets arrived.
 

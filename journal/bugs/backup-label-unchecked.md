@@ -1,6 +1,6 @@
 # `restore` accepted a damaged label
 
-**Found by.** The tester of guards
+**Found by.** The test run of guards
 
 **How it showed.** The restored peer blamed the operator's keys.
 

@@ -1,6 +1,6 @@
 # A cascade gathered the children of several parents under one
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `UPDATE room SET nr = nr + 1` moved the bookings of all rooms to the last one.
 

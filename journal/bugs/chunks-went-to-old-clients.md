@@ -1,6 +1,6 @@
 # Clients of HTTP/1.0 were sent chunks
 
-**Found by.** The tester of the API.
+**Found by.** The test run of the API.
 
 **Symptom.** Their exports and streams had chunk sizes in them.
 

@@ -1,6 +1,6 @@
 # Clearing a corrected value brought the first one back at its origin
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** A laptop corrected a 3 to 5 and then cleared it. The campus, which accepts its deletes, showed 3.
 

@@ -1,6 +1,6 @@
 # `apply`, `laptop` and `bundle` succeeded before their files were on the disk
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** After a power cut the files were empty: no peer started, a mapping was taken back, or a bundle had lost its keys.
 

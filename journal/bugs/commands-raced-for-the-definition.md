@@ -1,6 +1,6 @@
 # Commands that overlapped overwrote each other, or went by two readings of the folder
 
-**Found by.** The tester of the operator's tools
+**Found by.** The test run of the operator's tools
 
 **How it showed.** Two `laptop` commands both succeeded, and one laptop was not in force. A peer that started while a file was saved ran the old
 definition, and reported the new one.

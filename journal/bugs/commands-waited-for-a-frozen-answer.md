@@ -1,6 +1,6 @@
 # A command waited for ever for the rest of an answer
 
-**Found by.** The tester of SQL and files, from the code.
+**Found by.** The test run of SQL and files, from the code.
 
 **Symptom.** An export from a peer that froze halfway never ended.
 

@@ -1,6 +1,6 @@
 # A COMMIT destroyed an update of a row that it had read
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** A row was copied to an archive and deleted. Another client's new grade, acknowledged in between, was in neither table.
 

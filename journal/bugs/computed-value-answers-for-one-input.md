@@ -1,6 +1,6 @@
 # A computed value was trusted and held by one of its inputs alone
 
-**Found by** the tester of plain use. The value that arrives in a key was found by the tester who played a term on schemas that differ.
+**Found by** the test run of plain use. The value that arrives in a key was found by the test run that played a term on schemas that differ.
 
 **How it showed.**
 

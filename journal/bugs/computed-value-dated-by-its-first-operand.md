@@ -1,6 +1,6 @@
 # A computed value was dated by whichever column its expression named first
 
-**Found by** the tester of plain use, in six shapes. The total that comes home split was found while tracing them.
+**Found by** the test run of plain use, in six shapes. The total that comes home split was found while tracing them.
 
 **How it showed.** With no fault at all:
 

@@ -1,6 +1,6 @@
 # The editor changed line breaks, and could not tell empty from NULL
 
-**Found by.** The tester of the console, in Chromium.
+**Found by.** The test run of the console, in Chromium.
 
 **Symptom.** Pasted lines were joined, CRLF became LF, and an empty text or a NULL over a default could not be entered. `7.000` became 7.
 

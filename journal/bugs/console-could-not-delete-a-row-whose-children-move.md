@@ -1,6 +1,6 @@
 # The console could not delete a row whose children move
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** Deleting a room moves its slots to room 0, and their seats follow. The console said each time that rows had changed meanwhile.
 

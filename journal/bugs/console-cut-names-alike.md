@@ -1,6 +1,6 @@
 # The graph cut long names to the same 14 characters
 
-**Found by.** The tester of the console.
+**Found by.** The test run of the console.
 
 **Symptom.** Peers whose names began alike could not be told apart.
 

@@ -1,6 +1,6 @@
 # The console deleted a child that came after its last count
 
-**Found by.** The tester of the console.
+**Found by.** The test run of the console.
 
 **Symptom.** An exam that was entered between the question and the commit went with its student.
 

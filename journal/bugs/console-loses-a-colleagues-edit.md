@@ -1,6 +1,6 @@
 # The console overwrote a colleague's edit
 
-**Found by.** The tester of the console, in Chromium.
+**Found by.** The test run of the console, in Chromium.
 
 **Symptom.** A second Enter on Save went through just after the first was stopped. Undo took away a later correction, or said "Undone" when nothing came back. A confirmed delete took a child that was added after the count.
 

@@ -1,6 +1,6 @@
 # The console misled in four small ways
 
-**Found by.** The tester of the console.
+**Found by.** The test run of the console.
 
 **Symptom.** A redraw could move another row's Edit under the pointer. The page that says why did not follow a placeholder key to its filled id.
 A row that was deleted after such a fill was listed under both keys. A value with two routes is drawn with one.

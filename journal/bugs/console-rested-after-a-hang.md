@@ -1,6 +1,6 @@
 # A console page stayed old for minutes after one request had hung
 
-**Found by.** The tester of the clients, from the code.
+**Found by.** The test run of the clients, from the code.
 
 **Symptom.** The bar said that all was well meanwhile.
 

@@ -1,6 +1,6 @@
 # The console seemed to have saved what it had not
 
-**Found by.** The tester of the console, in Chromium.
+**Found by.** The test run of the console, in Chromium.
 
 **Symptom.** Esc during a save hid its failure behind the notice of an earlier edit. After a lost answer, typing the old value again closed the dialog with the new one stored.
 

@@ -1,6 +1,6 @@
 # The console showed what was stale or untrue
 
-**Found by.** The tester of the console, in Chromium.
+**Found by.** The test run of the console, in Chromium.
 
 **Symptom.** Next skipped or repeated rows. Another peer's first answer stayed for good, and had an echo among its values. A token went to a peer's old address. An orphan left Conflicts when its key was used again. A frozen or offline peer looked well.
 

@@ -1,6 +1,6 @@
 # The console forgot a save that a proxy had answered
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** After a 502, typing the old value closed the dialog as if it were saved.
 

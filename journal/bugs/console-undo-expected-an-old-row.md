@@ -1,6 +1,6 @@
 # Undo was refused on a page that was up to date
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** Once another cell of the row had changed, only a reload helped. On the page that says why, a refusal vanished within a second.
 

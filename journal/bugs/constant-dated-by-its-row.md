@@ -1,6 +1,6 @@
 # A constant that a filter picks was dated by the row's insert
 
-**Found by** the tester who played a term on schemas that differ.
+**Found by** the test run that played a term on schemas that differ.
 
 **How it showed.** With one mapping for `g >= 5 -> 'pass'` and one for `'fail'`, a regrade lost to an older grade of another campus. A code that constants translate both ways could not be corrected.
 

@@ -1,6 +1,6 @@
 # A copy of its secrets stopped a bundle from starting
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The test run of the operator's tools.
 
 **Symptom.** After `revoke --replace` and the copy that it asks for, `up` on the laptop started nothing, and succeeded.
 

@@ -1,6 +1,6 @@
 # Correcting an exam's course gives its origin the exam twice (open)
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it shows.** North keys exams by student and course. South gives them an id, and corrects the course of one. North then has both, though it accepts south's deletes.
 

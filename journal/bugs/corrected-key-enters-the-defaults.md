@@ -1,6 +1,6 @@
 # Correcting a key made entered values of the defaults
 
-**Found by** a tester of a term's work.
+**Found by** a test run of a term's work.
 
 **How it showed.** A laptop registered an exam without a grade under a mistyped number, and corrected the number. Its default 0 then replaced another campus's 8.
 

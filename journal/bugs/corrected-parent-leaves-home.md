@@ -1,6 +1,6 @@
 # A corrected parent's value left home with a child
 
-**Found by** the tester of the fixes of row identity, and by the properties, in two shapes each.
+**Found by** the test run of the fixes of row identity, and by the properties, in two shapes each.
 
 **How it showed.** South has a student's name in each result, and corrects it in one. North deleted that exam, and its student had the old name again.
 The other way round, north corrected a course that south had entered, and tidied its copy away. South was back at the old title. Nothing was listed.

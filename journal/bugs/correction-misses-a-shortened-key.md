@@ -1,6 +1,6 @@
 # A correction under a shortened key never reached its origin
 
-**Found by** the tester who played a term on schemas that differ.
+**Found by** the test run that played a term on schemas that differ.
 
 **How it showed.** North keys a sitting by its time, and south by its day. South's correction went to midnight of that day, where north has no row. Nothing was listed.
 

@@ -1,6 +1,6 @@
 # Message numbers and versions of ends went back in a recovery
 
-**Found by.** The tester of backups, and the tester of power cuts and starts
+**Found by.** The test run of backups, and the test run of power cuts and starts
 
 **How it showed.** After two neighbours had recovered together, or one had first met a new laptop, later transactions showed in half, and rows of a
 mapping that was put back stayed dead downstream.

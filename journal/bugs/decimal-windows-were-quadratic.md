@@ -1,6 +1,6 @@
 # A sum of decimals over a window timed out
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** `avg(mark) OVER ()` failed on 30,000 rows.
 

@@ -1,6 +1,6 @@
 # A delete of a parent and its child was refused
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `DELETE FROM unit` on a tree with `ON DELETE CASCADE` said that the second row did not exist.
 

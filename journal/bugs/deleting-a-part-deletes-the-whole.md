@@ -1,6 +1,6 @@
 # Deleting an address deleted the student
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** North keeps the city on the student and accepts south's deletes. South has a table of addresses, and deleted one. The student was gone at both. The same befell a result when south deleted its oral part.
 

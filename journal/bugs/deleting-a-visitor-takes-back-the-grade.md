@@ -1,6 +1,6 @@
 # Deleting a derived row took back its corrections
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** A host graded its visitors and later deleted their exams. The home campus, which accepts no deletes, lost the grades.
 A laptop that regraded an exam before deleting it could not get the delete past the filter `g >= 0`.

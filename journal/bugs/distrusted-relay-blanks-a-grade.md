@@ -1,6 +1,6 @@
 # A distrusted relay's correction left NULL behind it
 
-**Found by** the tester who played a term on schemas that differ.
+**Found by** the test run that played a term on schemas that differ.
 
 **How it showed.** West gets north's grades through a relay that it distrusts. The relay corrected one, and west showed NULL.
 

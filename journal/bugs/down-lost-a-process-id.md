@@ -1,6 +1,6 @@
 # `down` deleted the process id of a peer that `up` had just started
 
-**Found by.** The tester of the operator's tools
+**Found by.** The test run of the operator's tools
 
 **How it showed.** No later `down` stopped that peer.
 

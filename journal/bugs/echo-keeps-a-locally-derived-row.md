@@ -1,6 +1,6 @@
 # An echo kept a locally derived row at its origin
 
-**Found by** the tester of ordinary use, and by an independent record of ten peers in nine runs of nine.
+**Found by** the test run of ordinary use, and by an independent record of ten peers in nine runs of nine.
 
 **Seen.** A mapping within one peer made a notice of each wish, and notices went round a ring. After the wish was deleted, its notice stayed beside
 later transactions' rows for a lap of the ring, or for as long as a peer on it was frozen.

@@ -1,6 +1,6 @@
 # The echo of a resit replaced the grade of the first attempt
 
-**Found by** the tester who played a term on schemas that differ.
+**Found by** the test run that played a term on schemas that differ.
 
 **How it showed.** South keeps a row for each attempt, and north one for each student and course. South entered a 3, then a 7 for the second attempt, and showed 7 for both.
 

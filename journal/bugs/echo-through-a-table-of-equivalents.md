@@ -1,6 +1,6 @@
 # An exam came home as a second exam through tables of equivalents
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** North's L101 and L101E are both LAW1 at south, which is L101 at north. One exam in L101E became two. A decimal key that was rounded on the way out came home twice as well.
 

@@ -1,6 +1,6 @@
 # An edit could not refer to a parent that its own transaction derived
 
-**Found by** a tester of plain use.
+**Found by** a test run of plain use.
 
 **How it showed.** A mapping within the peer gives each reader a card. A transaction that entered a reader and a loan on that card was refused.
 

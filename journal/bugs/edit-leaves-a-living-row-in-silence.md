@@ -1,6 +1,6 @@
 # An edit or a fill stopped counting, and nothing said so
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** South noted something on north's student. East then sent her too, and north deleted her: the note went, unlisted. A filled id went unlisted when its course was renamed.
 

@@ -1,6 +1,6 @@
 # The edits of format 4 were not tied to their rows
 
-**Found by** a test of the upgrade, and by the tester of an operator's year.
+**Found by** a test of the upgrade, and by the test run of an operator's year.
 
 **How it showed.** After the upgrade, an old correction passed to the next exam that took its row's key. And correcting a filled id made NULL of each mark that had been corrected under it.
 

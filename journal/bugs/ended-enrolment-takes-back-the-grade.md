@@ -1,6 +1,6 @@
 # The end of an enrolment took the host's grade out of the home record
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** South corrected a visitor's grade from 2 to 8, and north showed it. North ended the enrolment, and was back at 2. Nothing was listed.
 
@@ -18,7 +18,7 @@ So the rule for patches reads nothing but recalled values there, from the start.
 
 **Cost.** Such a patch is sent by both rules, and the first correction under each parent logs a few more entries.
 
-**Found later,** by the tester of operations: nothing was logged of a code whose origin any peer distrusted, even one with no mapping. It is logged now, and what is made of it is distrusted with that origin
+**Found later,** by the test run of operations: nothing was logged of a code whose origin any peer distrusted, even one with no mapping. It is logged now, and what is made of it is distrusted with that origin
 (`4-a-grade-stays-at-home-though-a-peer-distrusts-that-campus`).
 
 Nor was anything logged for a correction on the host's laptop, whose own rules recall nothing. A peer that copies its tables to a neighbour now logs what that one's rules recall, and sends it along

@@ -1,6 +1,6 @@
 # Ends that went ahead of their replacements let a loser win
 
-**Found by** the seeded test of what crosses a link. The tester of the record had found that a regrade of 4,500 exams took twice as long.
+**Found by** the seeded test of what crosses a link. The test run of the record had found that a regrade of 4,500 exams took twice as long.
 
 **Seen.** One transaction moved 260 students from one faculty outside a filter to another. The filter's target was sent notes of some of them.
 

@@ -1,6 +1,6 @@
 # An expression was computed from a value that had lost
 
-**Found by** the tester of SQL and expressions.
+**Found by** the test run of SQL and expressions.
 
 **How it showed.** Two origins gave a relay (8, 8) and (2, 1), and the peer behind it showed a total of 10. A grade of 9 lost to a 3, and the peer behind still showed "cum laude".
 

@@ -1,6 +1,6 @@
 # `EXTRACT` divided as an integer, and a cast to `CHAR` kept all
 
-**Found by** the tester of the clients, against PostgreSQL.
+**Found by** the test run of the clients, against PostgreSQL.
 
 **Symptom.** `ceil(EXTRACT(MONTH FROM d) / 3)` put January in quarter 0. `CAST('B+' AS CHAR)` gave both letters.
 

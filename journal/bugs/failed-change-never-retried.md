@@ -1,6 +1,6 @@
 # A peer that could not take up a change ended, or never tried again
 
-**Found by.** The tester of the operator's tools
+**Found by.** The test run of the operator's tools
 
 **How it showed.** With a full disk, any `apply` ended the process. After a taken port, a second `apply` only repeated the old error.
 

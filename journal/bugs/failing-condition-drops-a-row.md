@@ -1,6 +1,6 @@
 # A row whose condition could not be computed was dropped in silence
 
-**Found by** the tester of SQL and expressions.
+**Found by** the test run of SQL and expressions.
 
 **How it showed.** With `CAST(grade AS DECIMAL) >= 5.5`, a sheet with the grade '7,5' arrived without that exam, and nothing was held.
 

@@ -1,6 +1,6 @@
 # A file that was saved during its import went in unchecked
 
-**Found by.** The tester of SQL and files, from the code.
+**Found by.** The test run of SQL and files, from the code.
 
 **Symptom.** The rows of the new file were committed under the old one's header.
 

@@ -1,6 +1,6 @@
 # A filled id could not be corrected after an echo
 
-**Found by** the tester of the clients' record.
+**Found by** the test run of the clients' record.
 
 **How it showed.** Correcting a course id was refused as `foreign_key` once an exam that was entered under it had been round a cycle.
 

@@ -1,6 +1,6 @@
 # A filled id passed to the next row with that key
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** South filled in 500 for north's student 1, Ines. North deleted her and entered Otto as student 1. He was person 500.
 

@@ -1,6 +1,6 @@
 # First defaults depend on the folder
 
-The tester of the fixes for disks **found** two faults of keeping a column's first default in `.applied`.
+The test run of the fixes for disks **found** two faults of keeping a column's first default in `.applied`.
 
 **A stopped peer was locked out.** A column was added, and then made `NOT NULL` with a default, while a laptop was stopped. The laptop refused to start, since it tested the first default, NULL, against today's `NOT NULL`.
 It now refuses only if the column has no default today either. Its old rows are then held as `not_null`, as at a peer that has followed both changes. Test: `DefaultsTest.aPeerThatMissedAColumnAndThenItsNotNullStillStarts`.

@@ -1,6 +1,6 @@
 # A former neighbour kept the log, and was never asked for it
 
-**Found by.** The testers of backups and of changes
+**Found by.** The test runs of backups and of changes
 
 **How it showed.** A campus lost its disk, and its mapping to the one neighbour that had some of its transactions was removed before it recovered. It
 became ready without them. Putting the mapping back brought nothing.

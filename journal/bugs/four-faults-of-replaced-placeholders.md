@@ -1,6 +1,6 @@
 # Four faults of replaced placeholders
 
-**Found by** the tester of the clients. In each, a client has read a course's id as a placeholder, and writes with it after it has become 17.
+**Found by** the test run of the clients. In each, a client has read a course's id as a placeholder, and writes with it after it has become 17.
 
 **Invariant.** A replaced placeholder means its real value, wherever a request has it. [Earlier](upsert-under-replaced-placeholder.md) [fixes](upsert-refused-a-filled-reference.md) made that so in two places only.
 

@@ -1,6 +1,6 @@
 # A full disk answered a committed request with a 507
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** A client that resent its id was told that the grade was not saved.
 

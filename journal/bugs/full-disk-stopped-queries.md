@@ -1,6 +1,6 @@
 # A full disk stopped all queries
 
-**Found by.** The tester of backups
+**Found by.** The test run of backups
 
 **How it showed.** Every query was a 503, although the manual says that they are answered.
 
@@ -16,5 +16,5 @@ has to make that again. On a full disk one connection now stays open. Other fail
 **With room for a commit and none for its checkpoint** the copy was thrown away. The checkpoint was part of the commit, so the follower took a step for unwritten that the file showed, found the file at
 another step than it expected, and began to make it again, with no room and no engine. The checkpoint is now a call of its own. Test: `FollowerTest.itIsKeptIfTheDiskHasRoomForACommitAndNoneForItsCheckpoint`.
 
-That is the likely cause of the tester's own case, a disk of 24 MiB that a neighbour's rows fill, which had refused every query in one run of four with the same message. It needs 8 MiB of log within the ten seconds between
+That is the likely cause of the test run's own case, a disk of 24 MiB that a neighbour's rows fill, which had refused every query in one run of four with the same message. It needs 8 MiB of log within the ten seconds between
 two syncs. On a crowded machine the case passed 23 times in 23 before the fix, with disks of 22 to 40 MiB. A wrong guess: that a store which opens again leaves the copy without the steps to lay over it.

@@ -1,6 +1,6 @@
 # A correction that was gathered outlived its row
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** Each exam states its student's faculty, and a mapping gathers them into one student. A relay corrected the faculty on one exam.
 The origin deleted that exam, and the student kept the corrected faculty for as long as any other exam was left.

@@ -1,6 +1,6 @@
 # A gathered row or value was dated from the first time that anything was said
 
-**Found by** the testers of plain use and of a user's term.
+**Found by** the test runs of plain use and of a user's term.
 
 **How it showed.** A resit never reached a campus that had deleted the first result. A note on a deleted student showed on the next with her number, once he had an exam.
 Typing a faculty again did not beat another campus's. An edit of a course went although the course always had exams.

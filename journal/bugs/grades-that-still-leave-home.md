@@ -1,6 +1,6 @@
 # Grades that still leave home
 
-**Found by** a tester of the fixes of corrections, on real peers. The scripts were lost, so the scenarios were rebuilt from their names. All are open, and known gaps.
+**Found by** a test run of the fixes of corrections, on real peers. The scripts were lost, so the scenarios were rebuilt from their names. All are open, and known gaps.
 
 | what happens | cause | scenario |
 |---|---|---|

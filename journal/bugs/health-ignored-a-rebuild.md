@@ -1,6 +1,6 @@
 # A peer was healthy while no query was answered
 
-**Found by** the tester of backups, from the code.
+**Found by** the test run of backups, from the code.
 
 **Cause.** `/v1/health` did not look at the SQL copy. A large one takes longer to make again than a query waits.
 

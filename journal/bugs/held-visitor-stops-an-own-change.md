@@ -1,6 +1,6 @@
 # One held remote row kept an own edit from all the rows that it derives
 
-**Found by** the tester who played a term on schemas that differ.
+**Found by** the test run that played a term on schemas that differ.
 
 **How it showed.** A mapping within south bills each student the current fee. A visitor was held for a `CHECK`. South raised the fee, and every bill kept the old one.
 

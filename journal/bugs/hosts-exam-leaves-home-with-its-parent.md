@@ -1,6 +1,6 @@
 # A host's exam left the other registries when a hold kept its parent
 
-**Found by** the testers of plain use and of the clients' record.
+**Found by** the test runs of plain use and of the clients' record.
 
 **How it showed.** South entered an exam of north's student. North then took away what brought the student to south. South held that for the exam's sake and showed both, but north lost the exam.
 In a second case south held the renumbering of a course, and west lost south's results in it.

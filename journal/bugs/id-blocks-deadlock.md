@@ -1,6 +1,6 @@
 # Generated ids could stop a peer for good
 
-**Found by.** The tester of the API.
+**Found by.** The test run of the API.
 
 **Symptom.** A large transaction with generated ids, beside a client that reserved some, ended all answers.
 

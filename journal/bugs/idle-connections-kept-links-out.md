@@ -1,6 +1,6 @@
 # Idle connections kept links out
 
-**Found by** the tester of guards, in the code.
+**Found by** the test run of guards, in the code.
 
 **Seen.** With 1,024 silent connections to a link port, neither a laptop nor `revoke` got in.
 

@@ -1,6 +1,6 @@
 # The advice after a broken upsert skipped a batch
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** It said to go on after the batch if its first row was there. With `--upsert` it always was.
 

@@ -1,6 +1,6 @@
 # An import doubled the rows whose key had lost its zeros
 
-**Found by** the tester of clients.
+**Found by** the test run of clients.
 
 **Symptom.** A table is exported, a spreadsheet makes `7` of the text key `007`, and `import --upsert` adds a second student and says nothing.
 

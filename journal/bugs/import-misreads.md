@@ -1,6 +1,6 @@
 # The import ignored options, and misread a time
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `--dates mdy` did nothing for dates with dots, nor `--erase-empty` for a `NOT NULL` column with a default. `14:05.30` became midnight. An exported U+FFFF was refused.
 

@@ -1,6 +1,6 @@
 # An import stopped half-way where it need not
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** A `CHECK` on a defaulted column, or a missing required column, passed the first check. An export of a self-referring table failed at the first batch that referred to a later one.
 

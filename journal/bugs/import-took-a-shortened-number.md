@@ -1,6 +1,6 @@
 # The import took a number that a spreadsheet had shortened
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** `1.23E+08` became student 123000000.
 

@@ -1,6 +1,6 @@
 # The import took a second header for a row
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** After a one-word title, whole lines became single cells. A header that was repeated with a byte order mark before a quote, or without its empty last column, became a row.
 

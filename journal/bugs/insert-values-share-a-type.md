@@ -1,6 +1,6 @@
 # One row of an INSERT changed the value of another
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `'007'` was stored as `'7'`. Each `CURRENT_TIMESTAMP` of one statement had another value.
 

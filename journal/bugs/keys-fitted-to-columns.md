@@ -1,6 +1,6 @@
 # Keys were fitted to their columns before they were looked for
 
-**Found by.** The tester of the API, and the second tester of the clients.
+**Found by.** The test run of the API, and the second test run of the clients.
 
 **Symptom.** `why` and `conflicts` refused keys that the peer had given out. A delete of 7.96 deleted 8.0.
 

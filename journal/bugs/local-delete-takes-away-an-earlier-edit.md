@@ -1,6 +1,6 @@
 # A local delete took away an earlier, acknowledged transaction
 
-**Found by** the tester of the core.
+**Found by** the test run of the core.
 
 **Seen.** A mapping within a peer gave each student a card, and a loan referred to Ada's. Deleting Ada was accepted. The earlier transaction with the loan was held as `foreign_key`, and all its rows vanished.
 

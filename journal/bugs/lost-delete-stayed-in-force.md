@@ -1,6 +1,6 @@
 # The deletes of a lost transaction stayed in force downstream
 
-**Found by.** The tester of backups
+**Found by.** The test run of backups
 
 **How it showed.** A campus and its only keeper were restored, which lost a delete and an update. Both showed the old rows again. The peers beyond
 lacked one row for good, and had NULL in the other.

@@ -1,6 +1,6 @@
 # `on_one_disk` was 0 for a log that no neighbour had
 
-**Found by.** The testers of backups, of changes and of recorded histories, each by another way
+**Found by.** The test runs of backups, of changes and of recorded histories, each by another way
 
 **How it showed.** A laptop was away while its campus recovered; a peer was restored twice; two neighbours recovered together. Each time the neighbour
 was never sent the log again, and the next lost disk took acknowledged edits.

@@ -1,6 +1,6 @@
 # A flat query with 300 lists was nested too deep
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** SQLite refused it.
 

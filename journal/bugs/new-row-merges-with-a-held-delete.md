@@ -1,6 +1,6 @@
 # A new row merged with the one whose delete was held
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** While the delete of Cy's exam was held, Di's exam under the same number showed with Cy's grade and note.
 

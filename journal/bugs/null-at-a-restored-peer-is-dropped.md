@@ -1,6 +1,6 @@
 # A NULL at a restored peer lost to an earlier value
 
-**Found by** the tester of the clients' record.
+**Found by** the test run of the clients' record.
 
 **How it showed.** North corrected a 5 to 9, was restored from a backup with the 5, and cleared the grade. After recovery the 9 showed everywhere.
 

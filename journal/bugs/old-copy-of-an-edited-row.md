@@ -1,6 +1,6 @@
 # A transaction read an old copy of a row that it had edited
 
-**Found by.** The second tester of the clients.
+**Found by.** The second test run of the clients.
 
 **Symptom.** After one cell was updated, later statements missed another client's update of a different cell, and copied the old value.
 

@@ -1,6 +1,6 @@
 # A regrade woke an old delete, and lost its own row
 
-**Found by** the tester of the core.
+**Found by** the test run of the core.
 
 **How it showed.** North sends back only passed exams, and had deleted its copy of a failed one. South, which accepts north's deletes, regraded it to a pass. The exam was gone at both, for good.
 

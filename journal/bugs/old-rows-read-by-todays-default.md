@@ -1,6 +1,6 @@
 # Changing a default rewrote or hid the rows that are older than the column
 
-**Found by.** The testers of changes and of power cuts and starts
+**Found by.** The test runs of changes and of power cuts and starts
 
 **How it showed.** After `DEFAULT 5` became 6, only the rows from before the column had 6. After the default of a `NOT NULL` column was dropped, they
 were all held, and a laptop that was away did not start.

@@ -1,6 +1,6 @@
 # An old snapshot went unnoticed, or waited for ever
 
-**Found by.** The tester of backups, and the tester of power cuts and starts
+**Found by.** The test run of backups, and the test run of power cuts and starts
 
 **How it showed.** A snapshot that was put back after a joint recovery stayed ready without acknowledged rows. One taken during a recovery never
 became ready.

@@ -1,6 +1,6 @@
 # `on_one_disk` left out new edits during a refill
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** It said 297, and a lost disk took 494 transactions.
 

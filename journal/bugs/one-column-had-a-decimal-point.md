@@ -1,6 +1,6 @@
 # A file of one column read 12.000 as 12
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** With semicolons the same number needed `--decimal`.
 

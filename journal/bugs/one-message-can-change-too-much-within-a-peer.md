@@ -18,7 +18,7 @@ items that the slice has made fresh again would be fresh to all other rules too.
 **What it left.** Bindings are not sliced, and their cost was not traced. Nor is work sliced that no wave waits for: a repair, a supply, or what a laptop gets after it was away. Nor is a round in which a binding has led to one of the changed rows,
 or a verdict is revised. A peer that runs out of memory there gets through with a larger `-Xmx`.
 
-**Why it was taken back.** A tester of the fixes let titles fan out to 15,000 rows within a peer that was edited and killed meanwhile. In three runs of three that peer did not come to rest, and some reads lacked a row.
+**Why it was taken back.** A test run of the fixes let titles fan out to 15,000 rows within a peer that was edited and killed meanwhile. In three runs of three that peer did not come to rest, and some reads lacked a row.
 With this change alone undone, it came to rest with no wrong read in 1,236. The fault in it was not found. That load is far commoner than a gigabyte.
 
 **Test.** `OwnFanOutsTest`, expected to fail for both.

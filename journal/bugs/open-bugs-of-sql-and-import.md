@@ -1,6 +1,6 @@
 # Open bugs of `sql` and `import`
 
-**Found by** the tester of clients. Both have been [fixed since](../around-the-core.md), and their tests are in `OldExportsTest` and `DatesAndOffsetsTest`.
+**Found by** the test run of clients. Both have been [fixed since](../around-the-core.md), and their tests are in `OldExportsTest` and `DatesAndOffsetsTest`.
 
 | what happens | cause | test |
 |---|---|---|

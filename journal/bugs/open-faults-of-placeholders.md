@@ -1,6 +1,6 @@
 # Open faults of placeholders
 
-All were **found by** the tester of a registrar's term, on real peers and in plain use. The causes are as read. No fix has been tried, and each has a scenario that is a known gap.
+All were **found by** the test run of a registrar's term, on real peers and in plain use. The causes are as read. No fix has been tried, and each has a scenario that is a known gap.
 
 | what happens | cause | scenario |
 |---|---|---|

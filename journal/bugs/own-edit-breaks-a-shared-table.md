@@ -1,6 +1,6 @@
 # An own edit was acknowledged, and what the peer's own mapping made of it was held
 
-**Found by** a tester of plain use. It is what was left of an own transaction that showed in half.
+**Found by** a test run of plain use. It is what was left of an own transaction that showed in half.
 
 **How it showed.** A mapping within the peer copies seats into a table with a `UNIQUE` seat, which a neighbour writes too. A second exam on the same seat got a 200, and its seat was held.
 

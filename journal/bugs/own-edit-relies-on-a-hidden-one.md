@@ -15,4 +15,4 @@ Of 1,500 seeds with no wrong read excused, 15 had one before, and 9 afterwards; 
 
 **Test.** `HiddenDeleteTest`, whose last case is expected to fail.
 
-**What the fix broke.** The tester of records found that a laptop which left while a relayed transaction was unsealed waited four seconds for every related edit, until it was back. An edit now waits only while some neighbour is connected (`HiddenDeleteTest.norWithNoConnection`).
+**What the fix broke.** The test run of records found that a laptop which left while a relayed transaction was unsealed waited four seconds for every related edit, until it was back. An edit now waits only while some neighbour is connected (`HiddenDeleteTest.norWithNoConnection`).

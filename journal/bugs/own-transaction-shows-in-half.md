@@ -1,6 +1,6 @@
 # An own transaction was acknowledged and showed in half
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** An edit broke a `CHECK` in a table that a mapping within the peer derives. It got a 200, and only its direct part showed.
 

@@ -1,6 +1,6 @@
 # An update of an own row outlived the row
 
-**Found by** the testers of plain use and of the clients' record.
+**Found by** the test runs of plain use and of the clients' record.
 
 **How it showed.** A laptop deleted an exam offline, and the campus then wrote a note on it. The next exam under that number had the note.
 At a restored peer, a correction of Bo's exam landed in Cy's, which had taken the key after the backup.

@@ -1,6 +1,6 @@
 # Pages were counted in rows, and not in bytes
 
-**Found by** the testers of stress, of disks and of the API. A peer that lost its disk made its healthy neighbour run out of memory at every restart, with 500 theses of 1 MB. One with 1,000 rows of 500 KiB died of its own recovery.
+**Found by** the test runs of stress, of disks and of the API. A peer that lost its disk made its healthy neighbour run out of memory at every restart, with 500 theses of 1 MB. One with 1,000 rows of 500 KiB died of its own recovery.
 Eight clients that resumed their streams over such rows ended a peer too.
 
 **Invariant.** Every page has a bound in bytes.

@@ -1,6 +1,6 @@
 # A preview left out a table that the change emptied
 
-**Found by.** The tester of changes
+**Found by.** The test run of changes
 
 **How it showed.** A new `CHECK` held a transaction, and its rows in another table went with it.
 

@@ -1,6 +1,6 @@
 # Five forms of query were answered wrongly
 
-**Found by.** The tester of SQL and files, against PostgreSQL.
+**Found by.** The test run of SQL and files, against PostgreSQL.
 
 **Symptom.** A sorted join of a `UNION ALL` with `VALUES` lost rows. So did any table with pending rows. `DISTINCT` was lost in a recursive part and under `EXISTS`, `ORDER BY (2)` did not sort, and a window in a list after `IN` ran over the list.
 

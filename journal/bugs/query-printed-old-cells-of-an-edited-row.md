@@ -1,6 +1,6 @@
 # A query in a transaction printed old cells of a row that it had edited
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** Another client's acknowledged update of another column did not show.
 

@@ -1,6 +1,6 @@
 # A waiting query read the empty tables of a recovering peer
 
-**Found by.** The second tester of the clients.
+**Found by.** The second test run of the clients.
 
 **Symptom.** It was answered with 200 and no rows.
 

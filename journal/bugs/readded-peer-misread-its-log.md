@@ -1,6 +1,6 @@
 # A retired peer came back with other columns, and misread its log
 
-**Found by.** The tester of changes
+**Found by.** The test run of changes
 
 **How it showed.** Grade and room were swapped at every peer.
 

@@ -1,6 +1,6 @@
 # `arrived` said that a correction shows at home after it had left
 
-**Found by** a tester of the fixes of corrections, on real peers.
+**Found by** a test run of the fixes of corrections, on real peers.
 
 **How it showed.** South corrected a grade, and north showed it. Then the approval that had let it through was deleted, and north was back at the old grade. `arrived` still said that north shows the transaction.
 

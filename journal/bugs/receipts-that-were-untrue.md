@@ -1,6 +1,6 @@
 # Receipts and `arrived` said what was not so
 
-**Found by.** The tester of the API, and the second tester of the clients.
+**Found by.** The test run of the API, and the second test run of the clients.
 
 **Symptom.** A filled id "had arrived" at a peer that lacked it. A delete was "still to come" for ever where its row had gone before. A correction was `shown` although its row was deleted there, was waiting for a peer, or had been taken back by a change of definition. A value that had lost to one whose delete was held was `shown` too.
 

@@ -1,6 +1,6 @@
 # An export that was imported again rounded the grades at their origin
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** West added one note to its export and imported it with `--upsert`. North's 71 and 76 both became 70.
 

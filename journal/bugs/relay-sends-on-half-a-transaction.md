@@ -1,6 +1,6 @@
 # A relay sent on what the rest of a transaction deselected
 
-**Found by** the tester of guards.
+**Found by** the test run of guards.
 
 **Seen.** One transaction entered 500 exams and deleted their enrolments. The relay's neighbour showed none of them, but had all 500 grades on its disk.
 

@@ -1,6 +1,6 @@
 # Renaming an own course was held for a NULL that nobody wrote
 
-**Found by** the tester of plain use.
+**Found by** the test run of plain use.
 
 **How it showed.** South changed the code of its course 50, under which north's exams showed. The edit was held for good as `not_null`.
 

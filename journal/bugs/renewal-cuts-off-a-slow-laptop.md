@@ -1,6 +1,6 @@
 # A renewal cut off a laptop on a slow line
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** After certificates were renewed in a network of 300 peers, a laptop on a steady line of 128 kbit/s never linked again: "its handshake timed out".
 

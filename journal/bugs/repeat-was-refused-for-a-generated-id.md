@@ -1,6 +1,6 @@
 # A repeat was refused after its column had become GENERATED ALWAYS
 
-**Found by.** The tester of the API, from the code.
+**Found by.** The test run of the API, from the code.
 
 **Symptom.** The client was told 409 of a transaction that was committed.
 

@@ -1,6 +1,6 @@
 # A query that repeated a long term filled the heap, or ignored its time limit
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** `ORDER BY 1, 1, ...` of a long text, or that text before `IN` and thousands of rows, ended the peer. A `CASE` of 6,000 ranges took minutes.
 

@@ -1,6 +1,6 @@
 # A report divided by zero in rows that it dropped
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** Two `WITH` queries with a `CASE` each were enough.
 

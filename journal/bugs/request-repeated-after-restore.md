@@ -1,6 +1,6 @@
 # A restored peer committed a repeated request twice, in silence
 
-**Found by.** The tester of the API
+**Found by.** The test run of the API
 
 **How it showed.** The id got a second transaction, and later its first answer again. With a generated key there were two exams.
 

@@ -1,6 +1,6 @@
 # A restore into the folder of `up` was ignored
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** The peer started empty beside the restored data, and became ready without the edits that only the backup had.
 

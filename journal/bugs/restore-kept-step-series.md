@@ -1,6 +1,6 @@
 # A restored peer gave out the event ids of the state that it replaced
 
-**Found by.** The tester of backups, and the tester of recorded histories
+**Found by.** The test run of backups, and the test run of recorded histories
 
 **How it showed.** A change stream resumed across a restore with the steps of another history. A `tables/` that was left in the folder was served
 although it belonged to the other state.

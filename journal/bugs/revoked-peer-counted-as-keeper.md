@@ -1,6 +1,6 @@
 # A revoked laptop still counted as a second disk
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** The only copy of a campus's exams was on a stolen laptop. `on_one_disk` stayed 0, and the campus's lost disk took them.
 

@@ -1,6 +1,6 @@
 # A rounded integer was divided as an integer
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** `round(points, 1) / 2` gave 7 for 15 points, where PostgreSQL gives 7.5.
 

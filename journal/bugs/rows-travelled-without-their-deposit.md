@@ -1,6 +1,6 @@
 # Rows travelled without their deposit
 
-**Found by** the first test of relayed deposits, for peers that recover together. Reading its cause gave two more ways, which need only two lost disks, and the fifth tester of the core found one of those on real peers.
+**Found by** the first test of relayed deposits, for peers that recover together. Reading its cause gave two more ways, which need only two lost disks, and the fifth test run of the core found one of those on real peers.
 
 **How it showed.** South showed an exam of north's. North and the relay lost their disks, came back `ready` without it, and took it from south too.
 

@@ -1,6 +1,6 @@
 # `salvage` gave up on a large peer
 
-**Found by.** The tester of backups
+**Found by.** The test run of backups
 
 **How it showed.** With millions of rows it failed after 30 seconds, and wrote nothing.
 

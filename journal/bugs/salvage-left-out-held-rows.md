@@ -1,6 +1,6 @@
 # `salvage` left out held own transactions in silence
 
-**Found by.** The tester of the operator's tools
+**Found by.** The test run of the operator's tools
 
 **How it showed.** The manual's next steps dropped the only copy of acknowledged rows.
 

@@ -1,6 +1,6 @@
 # Salvaged rows that refer to placeholders could not be imported
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The test run of the operator's tools.
 
 **How it showed.** The new peer has other placeholders for the same courses, so the file of exams was refused whole.
 

@@ -1,6 +1,6 @@
 # Four rules of a schema were accepted and ignored
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `RESTRICT` let a fine pass to the next student with that number. `UPDATE` set an id that is `GENERATED ALWAYS`. `CHAR` had no limit, and `TIMESTAMP(0)` kept fractions.
 

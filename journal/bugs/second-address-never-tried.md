@@ -1,6 +1,6 @@
 # The second address of a name was never tried
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** A laptop never reached a campus whose name had two addresses, of which the first refused calls.
 

@@ -1,6 +1,6 @@
 # A second change left rows that the first had taken back
 
-**Found by.** The tester of changes
+**Found by.** The test run of changes
 
 **How it showed.** A link broke while a narrowed filter was followed, and an unrelated change came. The receiver kept the old rows for good.
 

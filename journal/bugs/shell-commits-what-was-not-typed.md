@@ -1,6 +1,6 @@
 # The shell ran comments, and garbled letters
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** Statements in a comment of several lines were committed. Without a UTF-8 locale, names were stored with U+FFFD.
 

@@ -1,6 +1,6 @@
 # The shell dropped tabs
 
-**Found by.** The second tester of the clients.
+**Found by.** The second test run of the clients.
 
 **Symptom.** A tab inside a text was left out of what was committed.
 

@@ -1,6 +1,6 @@
 # A short backlog froze a campus
 
-**Found by** the tester of ordinary use.
+**Found by** the test run of ordinary use.
 
 **Seen.** A campus entered 300 grades offline and corrected them twice. On its return its neighbour, which gathers courses and sends the exams back, showed none of the last marks for a minute, and a local write there waited over 20 s.
 

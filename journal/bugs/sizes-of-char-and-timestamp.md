@@ -1,6 +1,6 @@
 # A CHAR without a length, and the size of a TIMESTAMP, limited nothing
 
-**Found by.** The tester of SQL and files.
+**Found by.** The test run of SQL and files.
 
 **Symptom.** `CHAR` took `abc`, and `TIMESTAMP(0)` kept fractions of a second.
 

@@ -1,6 +1,6 @@
 # A laptop on a slow line delayed the campuses
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** North's grades took up to 36 s to show at south, over a fast link, while they also went to a laptop on a line of 1.3 Mbit/s.
 

@@ -1,6 +1,6 @@
 # Small gaps in the guards
 
-**Found by** the tester of guards, each once.
+**Found by** the test run of guards, each once.
 
 | seen | cause | fix | test |
 |---|---|---|---|

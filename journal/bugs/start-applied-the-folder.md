@@ -1,6 +1,6 @@
 # A restart put a draft into force
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** A peer crashed while a change was only previewed, and all peers took the change up. With an empty disk, a start also applied
 reordered columns, and retired a peer without consent. A draft that did not parse kept a crashed peer down.

@@ -1,6 +1,6 @@
 # Later statements did not see cascades or fills
 
-**Found by.** The tester of SQL and files, and the tester who worked as a registrar.
+**Found by.** The test run of SQL and files, and the test run that worked as a registrar.
 
 **Symptom.** After a change of keys in `BEGIN ... COMMIT`, two students got each other's grades, and a delete of students without exams took those with exams.
 

@@ -1,6 +1,6 @@
 # A step showed a correction and did not name it
 
-**Found by** the tester of the clients' record.
+**Found by** the test run of the clients' record.
 
 **How it showed.** A correction had its turn while its row still waited for a peer. The step that showed both named only the insert.
 

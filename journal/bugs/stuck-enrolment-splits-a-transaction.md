@@ -1,6 +1,6 @@
 # A stuck enrolment split its transaction
 
-**Found by** the tester who checks clients' records.
+**Found by** the test run that checks clients' records.
 
 **Seen.** With one campus offline, a transaction enrolled a student at a relay, entered her exam and posted a notice. A campus further on showed the notice,
 held nothing, and got the exam when the absent campus returned.

@@ -1,6 +1,6 @@
 # Two peers could not swap their ports
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** After `apply`, both peers kept their old link ports while a laptop took up the new ones, and so called the wrong peer.
 

@@ -1,6 +1,6 @@
 # Three faults of tokens, hosts and salvage
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The test run of the operator's tools.
 
 | symptom | cause | fix | test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The import took a title for the header
 
-**Found by.** The second tester of the clients.
+**Found by.** The second test run of the clients.
 
 **Symptom.** Under the title "Faculty", each line of a file with semicolons became one cell.
 

@@ -14,4 +14,9 @@
 
 Copies that share all their state can differ only by the clock and by chance, and 15 digits have no room for a fine enough clock. More digits are rounded by JavaScript and spreadsheets.
 
-**Test.** `TwinIdsTest`, expected to fail.
+**Copies that have drawn the same lots** met for certain. That is no bad luck: a machine that is copied with its memory has drawn already. The place is now the random start *plus* the minutes of the time of day, and a pause of two minutes ends a block.
+So such copies are a thousand ids apart for each minute between their uses, and ids still grow within a run. For independent copies a constant added to a random place changes nothing, which the clock alone would have spoilt.
+
+**What remains** is chance, and two clones that are used in the same minutes. A copy that makes its 10,000 ids one by one with pauses uses more blocks, and so has a greater chance.
+
+**Test.** `TwinIdsTest`.

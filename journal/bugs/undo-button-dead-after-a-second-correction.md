@@ -1,6 +1,6 @@
 # The console's Undo was dead after a second correction
 
-**Found by** the tester of clients.
+**Found by** the test run of clients.
 
 **Symptom.** A derived grade is corrected twice. The button beside the overridden value is always refused, and the page has no other.
 

@@ -1,6 +1,6 @@
 # The console's Undo passed to another student's row
 
-**Found by** the tester of clients.
+**Found by** the test run of clients.
 
 **Symptom.** Under Conflicts the focus or the pointer is on one student's Undo. The page refreshes, and Enter takes back another student's correction.
 

@@ -1,6 +1,6 @@
 # An undo got past later edits, and into other rows
 
-**Found by** the tester of plain use and the tester of the API.
+**Found by** the test run of plain use and the test run of the API.
 
 **How it showed.** After 5, 6 and NULL, undoing the 6 showed 5. Undoing an update of a deleted row put its old note into the next row with that key.
 Undoing an insert left its later update in another campus's row. And the undo of a delete was refused because the origin accepted deletes in another table.

@@ -1,6 +1,6 @@
 # The undo of one row took back a fill in another table
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** One transaction corrected student 7 and gave a course the id 7. Undoing it in the student's row made the course a placeholder again.
 

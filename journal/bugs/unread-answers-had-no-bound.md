@@ -1,6 +1,6 @@
 # Unread answers had no bound
 
-**Found by.** The tester of the API.
+**Found by.** The test run of the API.
 
 **Symptom.** Fifty clients that did not read their 50 MB took about 2 GB outside the heap, and later answers were cut off after their 200.
 

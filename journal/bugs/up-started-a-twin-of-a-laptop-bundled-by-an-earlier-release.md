@@ -1,6 +1,6 @@
 # `up` started a twin of a laptop that an earlier release had bundled
 
-**Found by.** The second tester of the operator's tools.
+**Found by.** The second test run of the operator's tools.
 
 **Symptom.** After an upgrade, a plain `up` in the main folder started the laptop there too, on an empty disk, beside the real one.
 

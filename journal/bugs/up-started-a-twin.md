@@ -1,6 +1,6 @@
 # `up` started a second copy of a bundled laptop
 
-**Found by.** The tester of power cuts and starts
+**Found by.** The test run of power cuts and starts
 
 **How it showed.** The copy answered for the laptop, and the two drove each other into recovery.
 

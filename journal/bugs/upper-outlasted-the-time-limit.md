@@ -1,6 +1,6 @@
 # One call of upper outlasted the time limit
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** `upper` of millions of `ß` ran for minutes.
 

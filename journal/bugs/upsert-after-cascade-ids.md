@@ -1,6 +1,6 @@
 # An upsert after a cascade replaced a generated id, or got none
 
-**Found by.** The tester of the API.
+**Found by.** The test run of the API.
 
 **Symptom.** A moved exam got a new token, and a new one got NULL.
 

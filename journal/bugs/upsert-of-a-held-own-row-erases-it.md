@@ -1,6 +1,6 @@
 # An upsert of a held own row erased its other values
 
-**Found by** a tester of a term's work.
+**Found by** a test run of a term's work.
 
 **How it showed.** North's own student was held for a `UNIQUE` address. The upsert that corrected the address made her name NULL at every peer.
 

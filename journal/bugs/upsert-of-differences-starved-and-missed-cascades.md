@@ -1,6 +1,6 @@
 # An import of differences starved on a busy table, and left a cell to a cascade
 
-**Found by.** The tester of the latest fixes.
+**Found by.** The test run of the latest fixes.
 
 **Symptom.** An upsert of 10,000 rows failed as `stale` while another client edited that table. Where a file handed a code to another row, a child went with the old one, although its line named the code.
 

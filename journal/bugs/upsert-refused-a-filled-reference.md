@@ -1,6 +1,6 @@
 # An upsert was refused for a parent that had got its id
 
-**Found by.** The tester of the clients.
+**Found by.** The test run of the clients.
 
 **Symptom.** An export had a placeholder in a foreign key. Once that was filled in, `import --upsert` of the file said that the parent would not exist.
 

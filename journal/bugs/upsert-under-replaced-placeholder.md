@@ -1,6 +1,6 @@
 # An upsert under a replaced placeholder never showed
 
-**Found by.** The second tester of the clients.
+**Found by.** The second test run of the clients.
 
 **Symptom.** An import of an export that was made before the real id came was acknowledged, lost by rank, and kept the row alive.
 

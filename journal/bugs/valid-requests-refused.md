@@ -1,6 +1,6 @@
 # Valid requests were refused, or got no answer
 
-**Found by.** The tester of the API.
+**Found by.** The test run of the API.
 
 **Symptom.** A pipeline of over 128 requests was cut. One transaction of the largest size made every other edit a 503. Broken UTF-32 was a 500, and ids were measured and compared wrongly outside the basic plane.
 

@@ -1,6 +1,6 @@
 # A data folder that vanished hung the peer, or stranded its edits
 
-**Found by.** The tester of backups
+**Found by.** The test run of backups
 
 **How it showed.** With the folder out of reach, every request hung while health said 200. With the folder emptied, the peer made a store without a
 label, took edits there, and refused that folder at its next start.

@@ -1,6 +1,6 @@
 # A recovering peer looped for ever on one verdict
 
-**Found by** the tester who checks clients' records.
+**Found by** the test run that checks clients' records.
 
 **Seen.** A peer that had lost its disk took a neighbour's supply, and never ended that turn.
 

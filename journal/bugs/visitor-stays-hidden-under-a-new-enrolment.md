@@ -1,6 +1,6 @@
 # A deleted visitor stayed hidden under a new enrolment (open)
 
-**Found by** a tester of a term's work.
+**Found by** a test run of a term's work.
 
 **How it shows.** South deletes a visitor, and north ends her enrolment. When north enrols her again she stays hidden, and sheets with her exams are held. Undoing the delete cures it.
 
@@ -16,7 +16,7 @@ Only a guard counts that gives the head nothing and of which a row has at most o
 **What it showed besides.** A spared fact did not linger behind a held end, since admission asked only whether a marker was aimed at it. So once a deleted course had come back with a new exam, and that was deleted,
 the host's own exam in it was held and vanished. Only markers from a spell's start on count now.
 
-**Why it went.** A new insert of the guard need not mean a break. The tester of fixes had a laptop enter an enrolment that its campus had all along, and the host's delete and override were taken back in silence. That loses an edit, where the bug only keeps one in force.
+**Why it went.** A new insert of the guard need not mean a break. The test run of fixes had a laptop enter an enrolment that its campus had all along, and the host's delete and override were taken back in silence. That loses an edit, where the bug only keeps one in force.
 
 It had also left hidden a row with a foreign key, one behind a relay, and one under a guard of which it can have many.
 `4-a-visitors-exam-comes-back-with-a-new-enrolment`.

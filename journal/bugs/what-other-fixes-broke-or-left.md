@@ -1,6 +1,6 @@
 # What the fixes of clients, sending and bundles broke or left
 
-The testers of those fixes **found** these on real peers. None loses data but the last. The causes are as read, no cure has been tried, and none has a test yet.
+The test runs of those fixes **found** these on real peers. None loses data but the last. The causes are as read, no cure has been tried, and none has a test yet.
 
 | what happens | cause |
 |---|---|

@@ -1,6 +1,6 @@
 # What the fixes of corrections broke or left
 
-**Found by.** A tester of the fixes, on real peers. Each has a page of its own.
+**Found by.** A test run of the fixes, on real peers. Each has a page of its own.
 
 | what happened | page |
 |---|---|

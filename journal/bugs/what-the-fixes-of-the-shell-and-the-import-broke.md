@@ -1,6 +1,6 @@
 # Three things that worked at d496f29, and that the fixes of the shell and the import broke
 
-**Found by.** The second tester of the clients, by running each script on both builds.
+**Found by.** The second test run of the clients, by running each script on both builds.
 
 | symptom | cause | fix | test |
 |---|---|---|---|

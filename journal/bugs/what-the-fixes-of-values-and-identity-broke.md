@@ -1,6 +1,6 @@
 # What the fixes of values and of row identity broke
 
-The tester of those fixes **found** five plain uses that d496f29 got right, or less wrong. All five are mended, and the fixes stay.
+The test run of those fixes **found** five plain uses that d496f29 got right, or less wrong. All five are mended, and the fixes stay.
 
 | what happened | cause | fix | scenario |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # An origin that left stranded its edits
 
-**Found by** the tester who checks clients' records (a restart), and the tester of storage (a fan-out).
+**Found by** the test run that checks clients' records (a restart), and the test run of storage (a fan-out).
 
 **Seen.** A laptop's exam was on its campus's disk, and the laptop went offline. The exam was neither shown nor listed until it came back, and the campus's own exams
 of that course were held at its neighbour meanwhile.

@@ -1,6 +1,6 @@
 # One wrong clock let earlier edits beat later ones
 
-**Found by** the tester of field laptops.
+**Found by** the test run of field laptops.
 
 **Seen.** After one edit at a laptop whose clock was a year ahead, a grade that south had set ten seconds earlier beat north's correction.
 
@@ -10,7 +10,7 @@ by up to 18 minutes, which keeps an old copy of a disk from using a stamp again.
 **Tried, and undone.** A clock that was over an hour ahead of the time of day went on by the process's steady time, and took its leap at once, so that the neighbours heard of it before any edit.
 Keeping an offset from the time of day was not tried: a slow clock that is put right would then become a fast one.
 
-A peer cannot tell that from its own time of day being slow. The tester of records showed that a laptop which was a day behind, and only read, then pulled the campuses up to 18 minutes ahead for as long as it ran, with the same wrong winner.
+A peer cannot tell that from its own time of day being slow. The test run of records showed that a laptop which was a day behind, and only read, then pulled the campuses up to 18 minutes ahead for as long as it ran, with the same wrong winner.
 That takes less than the old bug does, so the change was taken out.
 
 **Mended.** The harm of that try was the leap, and running at full speed. A clock that is over a minute ahead now runs at *half* the speed of the steady clock.
