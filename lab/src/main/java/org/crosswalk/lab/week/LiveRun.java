@@ -64,8 +64,9 @@ final class LiveRun {
             }
             Usage before = Usage.of(site, registers.consortium);
             watcher.changedRows.reset();
+            int seconds;
             try (var _ = report.progress(this::state)) {
-                drive(sender, troubles, audit);
+                seconds = drive(sender, troubles, audit);
                 drain(troubles, sender);
             }
             watcher.pollHolds();
@@ -74,7 +75,7 @@ final class LiveRun {
             List<Tracker.Lost> lost = verdict.lost();
 
             report.heading("The load that was sent");
-            new Description(report).traffic(traffic, options.seconds);
+            new Description(report).traffic(traffic, seconds);
             if (registers.plan.surrogate()) {
                 new Description(report).surrogates(traffic, registers.consortium);
             }
@@ -102,13 +103,15 @@ final class LiveRun {
         return live.shown;
     }
 
-    private void drive(Sender sender, List<Trouble> troubles, @Nullable Audit audit) throws IOException {
+    /** Returns for how many seconds it has sent. */
+    private int drive(Sender sender, List<Trouble> troubles, @Nullable Audit audit) throws IOException {
         if (audit != null) {
             audit.start();
         }
         Schedule schedule = new Schedule(registers, options.rate, random);
         long start = System.nanoTime();
-        for (int second = 0; second < options.seconds; second++) {
+        int second = 0;
+        for (; second < options.seconds || troubles.stream().anyMatch(Trouble::needsMoreLoad); second++) {
             for (Trouble trouble : troubles) {
                 trouble.at(second);
             }
@@ -127,6 +130,7 @@ final class LiveRun {
                 }
             }
         }
+        return second;
     }
 
     /** An audit can tell whether what is still awaited had anything to show, so it does not wait on a network at rest. */

@@ -60,6 +60,12 @@ final class Mishaps implements Trouble {
         Thread.startVirtualThread(task);
     }
 
+    /** A start takes the longer the busier the machine is, so no time is sure to be enough for one mishap of each kind. */
+    @Override
+    public boolean needsMoreLoad() {
+        return count < Mishap.values().length && (current == null || current.state() != Future.State.FAILED);
+    }
+
     private void inflict(Mishap mishap, Campus campus) throws IOException, InterruptedException {
         PeerClient client = stage.peers().at(campus.index());
         switch (mishap) {

@@ -23,6 +23,11 @@ sealed interface Trouble permits Outage, Mishaps, DiskLoss, LaptopReturn, Resolu
     /** Comes at the start of each second of the load, and must not take long. */
     void at(int second) throws IOException;
 
+    /** Whether the load is to go on past its time, since some of the trouble has yet to begin. */
+    default boolean needsMoreLoad() {
+        return false;
+    }
+
     /** Whether it has work under way that the run should wait for. */
     boolean busy();
 

@@ -12,13 +12,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /** A small audited grading week on real peers, of which one after another is harmed. */
 class MishapsTest {
     @Test
-    void everyStepAndEveryFinalRowIsRight(@TempDir Path folder) throws IOException {
+    void everyStepAndEveryFinalRowIsRight(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
         Path launcher = Files.writeString(
                 folder.resolve("crosswalk"),
                 Machine.launcher().stream().collect(joining("' '", "#!/bin/sh\nexec '", "' \"$@\"\n")));
@@ -39,7 +40,16 @@ class MishapsTest {
                         "--mishaps=6",
                         "--audit");
 
-        assertThat(exit).as(printed::toString).isZero();
-        assertThat(printed.toString()).contains("WIPE", "KILL", "FREEZE", "OFFLINE", ": 0 differences");
+        String report = printed.toString();
+        String summary = "%s%nThe record is kept in %s.".formatted(findingsIn(report), folder);
+        Files.writeString(folder.resolve("report.txt"), report);
+        assertThat(exit).withFailMessage(() -> summary + report).isZero();
+        assertThat(report).as(() -> summary).contains("WIPE", "KILL", "FREEZE", "OFFLINE", ": 0 differences");
+    }
+
+    private static String findingsIn(String report) {
+        return report.lines()
+                .filter(line -> line.matches("(  WRONG|VOID:|crosswalk-lab:) .*"))
+                .collect(joining("\n"));
     }
 }
