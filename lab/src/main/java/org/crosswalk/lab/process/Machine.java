@@ -18,6 +18,7 @@ public final class Machine {
     private final Follower follower;
     private volatile @Nullable Process process;
     private volatile boolean frozen;
+    private volatile List<String> options = List.of();
 
     Machine(String name, Path network, Path home, Api api, Follower follower) {
         this.name = name;
@@ -44,10 +45,16 @@ public final class Machine {
         return process != null && !frozen;
     }
 
+    /** From its next start, and only inside a Maven build. */
+    public void limitHeap(int megabytes) {
+        options = List.of("-Xmx" + megabytes + "m");
+    }
+
     /** Returns at once. Does nothing if the peer is up. */
     public synchronized void launch() throws IOException {
         if (process == null) {
             List<String> command = new ArrayList<>(launcher());
+            command.addAll(Math.max(0, command.indexOf("-cp")), options);
             command.addAll(List.of("peer", network.toString(), name, "--data", data().toString()));
             process = new ProcessBuilder(command)
                     .redirectErrorStream(true)

@@ -59,7 +59,7 @@ class RowCacheTest implements Rows.Hiding {
         for (int id = 1; id <= 10 * ROOM; id++) {
             change(id);
             for (int uses = 0; uses < 10; uses++) {
-                cache.setWeight(use(-id), 3);
+                cache.resize(use(-id), 4_096);
                 cache.trim(this);
             }
             assertThat(cache.rows().stream().mapToInt(Row::weight).sum()).isLessThanOrEqualTo(ROOM);

@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge tracing too. */
 class TracedScenariosTest {
@@ -34,10 +33,11 @@ class TracedScenariosTest {
     private static final String LATE_DELETE = "4-a-late-delete-takes-back-what-a-laptop-was-sent";
 
     @Test
-    @ExpectedToFail("the laptop is said to be still to get the delete, although its row has gone")
     void aDeleteThatOnlyTakesARowBackHasArrived() throws IOException {
         Scenario scenario = new Scenario(files(LATE_DELETE::equals).getFirst());
-        assertThat(TracedScenario.faults(scenario, 0)).isEmpty();
+        for (int seed = 0; seed < 20; seed++) {
+            assertThat(TracedScenario.faults(scenario, seed)).isEmpty();
+        }
     }
 
     @TestFactory

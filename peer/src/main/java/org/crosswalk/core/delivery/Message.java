@@ -107,7 +107,7 @@ public record Message(
         return in.tau();
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out =
                 new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched);
         out.list(named(), stamp -> out.tau(stamp, wave)).number(rests.size());
@@ -141,7 +141,7 @@ public record Message(
         return stamps;
     }
 
-    static Message decode(byte[] body) {
+    public static Message decode(byte[] body) {
         Decoder in = new Decoder(body);
         int flags = in.integer();
         Envelope envelope = Envelope.read(in);

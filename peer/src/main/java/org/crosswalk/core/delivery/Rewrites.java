@@ -71,13 +71,13 @@ public final class Rewrites {
         }
     }
 
-    /** Whether a wave has rewritten something for a neighbour, which may not show that yet. */
+    /** Whether a wave has rewritten something for a neighbour, which has yet to answer for that. A record can outlast that for any time. */
     public boolean hasAny(Link link, Tau wave) {
         boolean[] found = {false};
         batch.scan(prefix(link), prefix(link), (_, record) -> {
             Decoder in = new Decoder(record);
-            in.number();
-            found[0] = in.tau().equals(wave);
+            long seq = in.number();
+            found[0] = in.tau().equals(wave) && batch.get(Trees.entryKey(link, seq)) != null;
             return !found[0];
         });
         return found[0];

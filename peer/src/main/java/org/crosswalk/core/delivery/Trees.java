@@ -250,7 +250,7 @@ final class Trees {
         return new Decoder(key, key.length - Long.BYTES).fixed64();
     }
 
-    private static Encoder entryKey(Link link, long seq) {
+    static Encoder entryKey(Link link, long seq) {
         return Space.OUTBOX.key().number(link.index).fixed64(seq);
     }
 

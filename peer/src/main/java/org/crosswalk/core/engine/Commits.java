@@ -45,7 +45,7 @@ final class Commits {
         Tau stamp = core.clock.forTransaction(core.delivery.wallMs());
         Attempt attempt = new Attempt(core, core.replay, core.visibility, core.holds.constraints(), stamp);
         core.batch.mark();
-        core.batch.paceBy(new Effort(core.batch, core.limits.rowsOfLargeWave(), () -> {
+        core.batch.paceBy(new Effort(core.rows, core.limits.rowsOfLargeWave(), () -> {
             throw new TooLarge();
         }));
         Outcome.Refused refusal = null;

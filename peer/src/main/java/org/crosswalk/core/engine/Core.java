@@ -135,7 +135,7 @@ final class Core {
     /** Gives the answers that are due, and shows the waves that have become whole. */
     void show() {
         delivery.settle();
-        if (meta.isRecovering) {
+        if (meta.isRecovering || inbound.isAmidAMessage()) {
             return;
         }
         laptops.list();

@@ -1,33 +1,38 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.replay.Rows;
 
-/** As a batch's pacer, measures the work of an own transaction by its looks at rows and the bytes that it writes. */
+/** As a batch's pacer, measures the work of an own transaction by its looks at rows, and the bytes that it reads and writes. */
 final class Effort implements Runnable {
     /** What entering an ordinary row takes. */
     private static final int LOOKS_FOR_A_ROW = 16;
 
     private static final int BYTES_FOR_A_LOOK = 256;
 
-    private final Batch batch;
+    private final Rows rows;
     private final long allowance;
     private final Runnable whenSpent;
     private long looks;
-    private long bytesBefore;
+    private long bulkBefore;
 
     /** Calls {@code whenSpent} each time that the work of so many rows has been done. */
-    Effort(Batch batch, int rows, Runnable whenSpent) {
-        this.batch = batch;
+    Effort(Rows rows, int count, Runnable whenSpent) {
+        this.rows = rows;
         this.whenSpent = whenSpent;
-        allowance = (long) rows * LOOKS_FOR_A_ROW;
-        bytesBefore = batch.bytesPut();
+        allowance = (long) count * LOOKS_FOR_A_ROW;
+        bulkBefore = bulk();
+    }
+
+    /** In looks. */
+    private long bulk() {
+        return rows.bulkRead() * LOOKS_FOR_A_ROW + rows.batch.bytesPut() / BYTES_FOR_A_LOOK;
     }
 
     @Override
     public void run() {
-        if (++looks + (batch.bytesPut() - bytesBefore) / BYTES_FOR_A_LOOK > allowance) {
+        if (++looks + bulk() - bulkBefore > allowance) {
             looks = 0;
-            bytesBefore = batch.bytesPut();
+            bulkBefore = bulk();
             whenSpent.run();
         }
     }

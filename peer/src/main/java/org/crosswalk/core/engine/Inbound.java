@@ -1,7 +1,9 @@
 package org.crosswalk.core.engine;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,13 @@ final class Inbound implements Delivery.Taker {
     private static final int CHANGES_AT_ONCE = 500;
 
     private final Core core;
+
+    /** In their order: the messages that were taken in a turn which had no room for their rows. */
+    private final Deque<Job.Applying> unfinished = new ArrayDeque<>();
+
+    /** The {@link Rows#bulkRead} at which this turn has no more room. */
+    private long mostBulk;
+
     private final List<Taken> taken = new ArrayList<>();
 
     /** The waves that have got writes since their steps were last prepared. */
@@ -43,13 +53,43 @@ final class Inbound implements Delivery.Taker {
     /** Takes a turn's worth of messages, and returns whether some are left. */
     boolean work() {
         core.budget.renew();
+        mostBulk = core.rows.bulkRead() + core.limits.rowsOfLargeWave();
+        if (isAmidAMessage()) {
+            goOn(unfinished.getFirst());
+            return true;
+        }
         boolean hasMore = core.recovery.takesMessages();
-        for (int done = 0; hasMore && done < CHANGES_PER_TURN && !core.budget.isSpent(); done += CHANGES_AT_ONCE) {
+        for (int done = 0;
+                hasMore && done < CHANGES_PER_TURN && !core.budget.isSpent() && !isAmidAMessage();
+                done += CHANGES_AT_ONCE) {
             hasMore = core.delivery.take(CHANGES_AT_ONCE);
             byWave().forEach(this::applyTogether);
             taken.clear();
         }
-        return hasMore;
+        return hasMore || isAmidAMessage();
+    }
+
+    /** Delivery counts such a message as here. So until it is, no frame may be read, nothing may show, and no recovery may end. */
+    boolean isAmidAMessage() {
+        return !unfinished.isEmpty();
+    }
+
+    /** After a start. */
+    void resume(Job.Applying job) {
+        address(job.link, job.message);
+        unfinished.add(job);
+    }
+
+    private void goOn(Job.Applying job) {
+        List<Stored> stored = new ArrayList<>(1);
+        job.done = storeSome(job.message, job.done, job.cause, stored);
+        stored.forEach(this::sendOn);
+        if (job.done < job.message.changes().size()) {
+            job.saveCursor(core.batch);
+        } else {
+            unfinished.remove().delete(core.batch);
+            conclude(new Taken(job.link, job.message, job.cause.debt()));
+        }
     }
 
     /** Keeps the steps of large waves up with what has come of them. Returns whether one is still behind. */
@@ -75,12 +115,16 @@ final class Inbound implements Delivery.Taker {
     @Override
     public void take(Link link, Message message, @Nullable Debt debt) {
         core.delivery.outboxes.begin(debt);
+        address(link, message);
+        if (core.recovery.take(link, message)) {
+            taken.add(new Taken(link, message, debt));
+        }
+    }
+
+    private void address(Link link, Message message) {
         for (Change change : message.changes()) {
             change.at(change.landing(core.plan), link.eventFeed(), change.edit);
             core.meta.clock = Math.max(core.meta.clock, change.tau.clock());
-        }
-        if (core.recovery.take(link, message)) {
-            taken.add(new Taken(link, message, debt));
         }
     }
 
@@ -119,20 +163,44 @@ final class Inbound implements Delivery.Taker {
     /** All are stored before any speaker runs, so that an event and its retraction meet. Sent on one by one, they would chase each other round cycles. */
     private void applyTogether(List<Taken> group) {
         List<Stored> stored = new ArrayList<>(1);
+        List<Taken> whole = new ArrayList<>(group.size());
         for (Taken each : group) {
             Message message = each.message;
-            if (!message.changes().isEmpty() && !message.is(Message.CREDIT)) {
-                stored.add(store(
-                        message.changes(), message.rests(), new Cause(each.debt, message.inherited(), message.wave())));
+            Cause cause = new Cause(each.debt, message.inherited(), message.wave());
+            int done = isAmidAMessage() ? 0 : storeSome(message, 0, cause, stored);
+            if (isAmidAMessage() || done < message.changes().size()) {
+                unfinished.add(new Job.Applying(core.replay.nextSerial(), each.debt, each.link, message, done));
+                unfinished.getLast().save(core);
+            } else {
+                whole.add(each);
             }
         }
         stored.forEach(this::sendOn);
-        for (Taken each : group) {
-            if (each.message.is(Message.SWEEP)) {
-                core.jobs.sweep(each.link, each.debt, each.message.wave());
-            }
-            core.delivery.outboxes.finish(each.debt);
+        whole.forEach(this::conclude);
+    }
+
+    /** Stores the next changes, as far as the turn has room for the rows that they land on. Returns how many are then done. */
+    private int storeSome(Message message, int done, Cause cause, List<Stored> stored) {
+        List<Change> changes = message.changes();
+        if (message.is(Message.CREDIT)) {
+            return changes.size();
         }
+        int end = done;
+        while (end < changes.size() && core.rows.bulkRead() < mostBulk) {
+            Change next = changes.get(end++);
+            var _ = core.rows.get(next.rel, core.plan.open(next.row));
+        }
+        if (end > done) {
+            stored.add(store(changes.subList(done, end), message.rests(), cause));
+        }
+        return end;
+    }
+
+    private void conclude(Taken whole) {
+        if (whole.message.is(Message.SWEEP)) {
+            core.jobs.sweep(whole.link, whole.debt, whole.message.wave());
+        }
+        core.delivery.outboxes.finish(whole.debt);
     }
 
     void apply(List<Change> changes, Collection<Tau> rests, Cause cause) {

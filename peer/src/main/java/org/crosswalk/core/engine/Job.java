@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Horizon;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Resend;
 import org.crosswalk.core.storage.Space;
@@ -12,6 +15,7 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Work that is done a slice a turn. Its record is written once, and its cursor after each slice. */
 abstract sealed class Job {
@@ -63,11 +67,28 @@ abstract sealed class Job {
         }
     }
 
+    /** A message that has been taken, and lands on more rows than fit into a turn. {@link Inbound} runs it, before any later one. */
+    static final class Applying extends Job {
+        final Link link;
+        final Message message;
+
+        /** So many of its changes are stored. */
+        int done;
+
+        Applying(long id, @Nullable Debt debt, Link link, Message message, int done) {
+            super(id, new Cause(debt, message.inherited(), message.wave()));
+            this.link = link;
+            this.message = message;
+            this.done = done;
+        }
+    }
+
     private static final int RECORD = 0;
     private static final int CURSOR = 1;
     private static final int RERUNNING = 0;
     private static final int RESENDING = 1;
     private static final int SWEEPING = 2;
+    private static final int APPLYING = 3;
 
     private final long id;
     Cause cause;
@@ -91,6 +112,8 @@ abstract sealed class Job {
                 key(RECORD, id),
                 switch (this) {
                     case Rerunning job -> job.firing.write(out.octet(RERUNNING));
+                    case Applying job ->
+                        out.octet(APPLYING).number(job.link.peer).bytes(job.message.encode());
                     case Resending _ -> out.octet(RESENDING);
                     case Sweeping job -> out.octet(SWEEPING).number(job.sweep.link().peer);
                 });
@@ -103,6 +126,7 @@ abstract sealed class Job {
                 switch (this) {
                     case Rerunning job -> job.firing.writeCursor(new Encoder());
                     case Resending job -> job.resend.write(new Encoder());
+                    case Applying job -> new Encoder().number(job.done);
                     case Sweeping _ -> new Encoder();
                 });
     }
@@ -127,6 +151,13 @@ abstract sealed class Job {
         return switch (in.octet()) {
             case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, in, cursor));
             case RESENDING -> new Resending(core, id, cause, Resend.read(core.replay, cursor));
+            case APPLYING ->
+                new Applying(
+                        id,
+                        cause.debt(),
+                        core.delivery.link(in.integer()),
+                        Message.decode(in.bytes()),
+                        cursor.integer());
             default -> new Sweeping(id, cause, new Sweep(core.plan, core.rows, core.delivery.link(in.integer())));
         };
     }

@@ -55,7 +55,11 @@ final class Jobs {
         outboxes = core.delivery.outboxes;
         for (Job job : Job.loadAll(core)) {
             outboxes.begin(job.cause.debt());
-            enqueue(job);
+            if (job instanceof Job.Applying applying) {
+                core.inbound.resume(applying);
+            } else {
+                enqueue(job);
+            }
         }
     }
 
@@ -197,6 +201,7 @@ final class Jobs {
                 resending.lastQueued = resending.inventory.link().lastQueued();
                 yield isDone;
             }
+            case Job.Applying _ -> throw new IllegalStateException("a message is not among these jobs");
             case Job.Sweeping sweeping -> sweepSome(sweeping.sweep, job.cause);
         };
     }
@@ -433,6 +438,7 @@ final class Jobs {
 
     /** A resend that waits for its link does not count: the neighbour may be away for long. */
     boolean isEmpty() {
-        return jobs.isEmpty() || jobs.stream().allMatch(this::awaitsItsLink);
+        return !core.inbound.isAmidAMessage()
+                && (jobs.isEmpty() || jobs.stream().allMatch(this::awaitsItsLink));
     }
 }

@@ -45,7 +45,7 @@ final class LargeCommit {
         replay.rows.hiding = visibility = new Visibility(core.visibility, replay.rows);
         holds = core.holds.new OnBranch(replay.rows, visibility);
         coroutine = coroutines.apply(() -> run(submission, ids));
-        batch.paceBy(new Effort(batch, core.limits.rowsOfLargeCommit() / 2, this::pause));
+        batch.paceBy(new Effort(replay.rows, core.limits.rowsOfLargeCommit() / 2, this::pause));
     }
 
     private void run(Submission submission, IdMaker ids) {
@@ -59,13 +59,15 @@ final class LargeCommit {
         } catch (Commits.TooLarge _) {
             answer = new Outcome.Refused(
                     Outcome.Refused.TOO_LARGE,
-                    "with its cascades and this peer's own mappings, a transaction may read up to 400,000 rows and write 200 MB"
-                            + " of text; nothing changed, so change them in several, or first delete some of the rows that repeat a text");
+                    "with its cascades and this peer's own mappings, a transaction may read up to 400,000 rows with ten million"
+                            + " cells, and read or write 200 MB of text; nothing changed, so change them in several, or first delete some of the rows that repeat a text");
         }
     }
 
     private void pause() {
-        if (replay.rows.inHand() > MOST_ROWS || batch.bytesPut() > MOST_BYTES) {
+        if (replay.rows.inHand() > MOST_ROWS
+                || replay.rows.bytesInHand() > MOST_BYTES
+                || batch.bytesPut() > MOST_BYTES) {
             throw new Commits.TooLarge();
         }
         coroutine.pause();

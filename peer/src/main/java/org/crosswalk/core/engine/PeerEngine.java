@@ -188,7 +188,7 @@ public final class PeerEngine implements Engine {
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
         boolean isForClients = precedence.isForClients(timeMs, submissions.hasSmallDue(core), isBusy);
-        mustSync |= !isForClients && readInputs(timeMs, wallMs);
+        mustSync |= core.inbound.isAmidAMessage() || (!isForClients && readInputs(timeMs, wallMs));
 
         List<Ready.Answer> answers = new ArrayList<>();
         if (!hasEntered && !isForClients) {
@@ -202,10 +202,11 @@ public final class PeerEngine implements Engine {
             startOver(timeMs, wallMs);
         }
         core.meta.isOffline = isOffline;
-        boolean hasWorked = !isForClients && core.jobs.work();
-        hasWorked |= core.recovery.work();
+        boolean isBetweenMessages = !core.inbound.isAmidAMessage();
+        boolean hasWorked = isBetweenMessages && !isForClients && core.jobs.work();
+        hasWorked |= isBetweenMessages && core.recovery.work();
         core.show();
-        if (!core.recovery.firstRead().servesClients()) {
+        if (isBetweenMessages && !core.recovery.firstRead().servesClients()) {
             core.steps.takeFresh();
             core.recovery.firstRead().serveIfCaughtUp();
         }

@@ -123,13 +123,15 @@ public final class LossFinder implements StepObserver {
     /** Unless something is taken back, only a row that has something later can lose it. */
     private void list(Row item, RelatedRows related, Tau from, boolean takesBack, Tau cause, Set<Tau> unseen) {
         if (hasReaders.getAsBoolean()) {
-            related.forEach(item, new HashSet<>(), other -> {
-                if ((takesBack
+            related.glanceAtEach(item, other -> {
+                boolean mayLose = (takesBack
                                 || related.anyGround(other, ground -> showsLater(ground, from))
                                 || keepsLater(other, from))
-                        && sources.plan().tables.contains(other.rel)) {
+                        && sources.plan().tables.contains(other.rel);
+                if (mayLose) {
                     listings.add(sources, other, from, cause, unseen);
                 }
+                return mayLose;
             });
         }
     }

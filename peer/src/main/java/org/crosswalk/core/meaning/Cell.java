@@ -3,6 +3,8 @@ package org.crosswalk.core.meaning;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.core.program.Taint;
+import org.crosswalk.core.store.StoredText;
+import org.crosswalk.model.value.Content;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param next in a claim: the value of the next class, or null
  */
 public record Cell(
-        Value value,
+        Content content,
         Kind kind,
         Verb verb,
         Tau author,
@@ -66,6 +68,16 @@ public record Cell(
                 null);
     }
 
+    public Value value() {
+        return content instanceof StoredText text ? text.read() : (Value) content;
+    }
+
+    private boolean hasValueOf(Cell other) {
+        return (content instanceof StoredText) == (other.content instanceof StoredText)
+                ? content.equals(other.content)
+                : content.hashCode() == other.content.hashCode() && value().equals(other.value());
+    }
+
     public boolean isInsert() {
         return verb == Verb.INSERT;
     }
@@ -76,7 +88,7 @@ public record Cell(
 
     /** Whether both are one edit's value that has come the same way. */
     public boolean isSameEdit(Cell other) {
-        return value.equals(other.value) && age.equals(other.age) && route.equals(other.route);
+        return hasValueOf(other) && age.equals(other.age) && route.equals(other.route);
     }
 
     /** It stands in for a value that an insert has left out, and so replaces none. */
@@ -91,21 +103,21 @@ public record Cell(
 
     /** In a late patch: the correction of this age has been undone. */
     boolean isTombstone() {
-        return kind == Kind.ENTERED && value instanceof Value.Null;
+        return kind == Kind.ENTERED && content instanceof Value.Null;
     }
 
-    public Cell with(Value other, Kind otherKind) {
+    public Cell with(Content other, Kind otherKind) {
         return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
     }
 
     public Cell asUpdate() {
-        return new Cell(value, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
+        return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
     }
 
     /** A value that a later transaction only takes along is still its author's edit, and is held with that. */
     public Cell takenAlong() {
         Stamps both = causes.with(Stamps.of(author));
-        return new Cell(value, kind, verb, author, age, both, both, taint, route, saw, next);
+        return new Cell(content, kind, verb, author, age, both, both, taint, route, saw, next);
     }
 
     /** Only at the peer where that was done. */
@@ -114,7 +126,7 @@ public record Cell(
     }
 
     Cell needing(Stamps more) {
-        return new Cell(value, kind, verb, author, age, causes, needs.with(more), taint, route, saw, next);
+        return new Cell(content, kind, verb, author, age, causes, needs.with(more), taint, route, saw, next);
     }
 
     Cell withValue(Value same) {
@@ -122,17 +134,17 @@ public record Cell(
     }
 
     Cell replaced() {
-        return kind == Kind.ENTERED ? with(value, Kind.REPLACED) : this;
+        return kind == Kind.ENTERED ? with(content, Kind.REPLACED) : this;
     }
 
     Cell by(Route other, Taint otherTaint) {
-        return new Cell(value, kind, verb, author, age, causes, needs, otherTaint, other, Tau.NONE, null);
+        return new Cell(content, kind, verb, author, age, causes, needs, otherTaint, other, Tau.NONE, null);
     }
 
     Cell tainted(Taint other) {
         return other.equals(taint)
                 ? this
-                : new Cell(value, kind, verb, author, age, causes, needs, other, route, saw, next);
+                : new Cell(content, kind, verb, author, age, causes, needs, other, route, saw, next);
     }
 
     Cell seeing(Tau upTo) {
@@ -140,13 +152,13 @@ public record Cell(
     }
 
     Cell seeingOnly(Tau upTo) {
-        return new Cell(value, kind, verb, author, age, causes, needs, taint, route, upTo, null);
+        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, null);
     }
 
     Cell before(@Nullable Cell other) {
         return other == null && next == null
                 ? this
-                : new Cell(value, kind, verb, author, age, causes, needs, taint, route, saw, other);
+                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, other);
     }
 
     /** Whether a stamp in its chain only says who has entered it. */
@@ -159,7 +171,7 @@ public record Cell(
         return !author.equals(old) && !age.equals(old) && next == null
                 ? this
                 : new Cell(
-                        value,
+                        content,
                         kind,
                         verb,
                         author.equals(old) ? by : author,
@@ -178,7 +190,7 @@ public record Cell(
         return own.equals(causes) && next == null
                 ? this
                 : new Cell(
-                        value,
+                        content,
                         kind,
                         verb,
                         author,
@@ -209,7 +221,7 @@ public record Cell(
                         && verb == c.verb
                         && taint.equals(c.taint)
                         && saw.equals(c.saw)
-                        && value.equals(c.value)
+                        && hasValueOf(c)
                         && route.equals(c.route)
                         && causes.equals(c.causes)
                         && needs.equals(c.needs)
@@ -221,7 +233,7 @@ public record Cell(
     @SuppressWarnings("EnumOrdinal") // An enum's own hash differs from run to run.
     public int hashCode() {
         long hash =
-                (((value.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31
+                (((content.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31
                         + Objects.hashCode(next);
         return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31 + taint.hashCode() + saw.hash())
                         * 0x9E3779B97F4A7C15L)
@@ -231,6 +243,6 @@ public record Cell(
 
     @Override
     public String toString() {
-        return Values.text(value) + " " + kind + " " + verb + " " + age + route + (next == null ? "" : " | " + next);
+        return Values.text(value()) + " " + kind + " " + verb + " " + age + route + (next == null ? "" : " | " + next);
     }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.LongTexts;
+import org.crosswalk.model.value.Content;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +98,11 @@ public final class Packing {
                 | (cell.next() != null ? HAS_NEXT : 0)
                 | (isPlain ? IS_PLAIN : 0)
                 | (hasNeeds ? HAS_NEEDS : 0));
-        write(out, cell.value());
+        if (out.texts != null && LongTexts.isLong(cell.content())) {
+            out.texts.write(out, cell.content());
+        } else {
+            write(out, cell.value());
+        }
         writeStamp(out, cell.author());
         if (!isPlain) {
             writeStamp(out, cell.age());
@@ -124,7 +130,8 @@ public final class Packing {
             return head == ABSENT ? null : Cell.GONE;
         }
         boolean isPlain = (head & IS_PLAIN) != 0;
-        Value value = readValue(in);
+        int tag = in.octet();
+        Content value = tag == LongTexts.TAG && in.texts != null ? in.texts.read(in) : readValue(in, tag);
         Tau author = readStamp(in);
         Tau age = isPlain ? author : readStamp(in);
         Stamps causes = isPlain ? causedBy(author) : readStamps(in);
@@ -185,7 +192,10 @@ public final class Packing {
     }
 
     private Value readValue(Decoder in) {
-        int tag = in.octet();
+        return readValue(in, in.octet());
+    }
+
+    private Value readValue(Decoder in, int tag) {
         return tag >= 128 ? values[checkIndex(tag - 128, valueCount)] : remember(in.value(tag));
     }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.core.replay.Archive;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
@@ -14,7 +15,9 @@ import org.crosswalk.core.store.Store;
 /** Gives a store the migrations that it has not had. */
 public final class Migrations {
     /** Oldest first. Add one at the end, and raise {@link Format#MIGRATIONS}. */
-    private static final List<Migration> ALL = List.of(new Migration(Space.ALIAS, Migrations::moveShownWave));
+    private static final List<Migration> ALL = List.of(
+            new Migration(Space.ALIAS, Migrations::moveShownWave),
+            new Migration(Space.ARCHIVE, Archive::setTextsApart));
 
     private Migrations() {}
 

@@ -5,30 +5,47 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.LongTexts;
 import org.crosswalk.model.value.Tau;
 
 /**
  * Keeps a row's record short, however long its history is. Its older events go into numbered segments, each of which begins with the
  * state before it. They are read again only for input that is older than they are.
  */
-final class Archive {
+public final class Archive {
     /** A row archives events that readers do not see yet only once it has so many segments' worth in hand. */
     private static final int SEGMENTS_IN_HAND = 4;
 
     private final Batch batch;
+    private final LongTexts texts;
     private final int segment;
 
     Archive(Batch batch, int eventsPerSegment) {
+        texts = textsIn(batch);
         this.batch = batch;
         segment = eventsPerSegment;
+    }
+
+    static LongTexts textsIn(Batch batch) {
+        return new LongTexts(batch, Space.LONG_TEXT::key);
+    }
+
+    /** Migrates a segment of format 11, which has its long texts in it. */
+    public static void setTextsApart(Batch batch, byte[] key, byte[] segment) {
+        if (segment.length > LongTexts.SHORTEST
+                && Row.rewrite(segment, textsIn(batch)) instanceof byte[] shorter
+                && shorter.length < segment.length) {
+            batch.put(key, shorter);
+        }
     }
 
     /** Brings back the events from this tau on, and says whether there were any. */
     boolean bringBack(Row row, Tau tau) {
         int before = row.segments;
         while (row.segments > 0 && row.baseTau.isAtLeast(tau)) {
-            row.read(requireNonNull(batch.get(key(row, row.segments - 1))));
+            row.read(new Decoder(requireNonNull(batch.get(key(row, row.segments - 1))), texts));
             row.isUnpacked = true;
         }
         return row.segments != before;
@@ -46,7 +63,7 @@ final class Archive {
                     || (keepsPending ? hiding.isPending(last.born) : hiding.isPreviewed(last.born))) {
                 break;
             } else if (end - from >= segment && !events.get(end).tau.equals(last.tau)) {
-                batch.put(key(row, row.segments), row.write(from, end));
+                batch.put(key(row, row.segments), row.write(from, end, texts));
                 advance(row, events.subList(from, end), hiding);
                 from = end;
             }

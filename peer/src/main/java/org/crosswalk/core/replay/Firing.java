@@ -132,15 +132,15 @@ public final class Firing {
     /** The same beside unfinished ones. A speaker that the earlier of them have yet to come to is run from their tau, or it would date their news by this one's. */
     public Slice run(int steps, Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
         Run run = new Run(bounds, unfinished, earlier);
-        long until = replay.steps + steps;
-        while (replay.steps < until && ending > 0) {
+        long until = replay.steps() + steps;
+        while (replay.steps() < until && ending > 0) {
             runReaders(run, until);
         }
-        while (replay.steps < until && !speakers.isEmpty()) {
+        while (replay.steps() < until && !speakers.isEmpty()) {
             Map.Entry<Key, Cause> next = speakers.pollFirstEntry();
             run.rerun(next.getKey(), next.getValue()).forEach(sibling -> run.rerun(sibling.id, next.getValue()));
         }
-        while (replay.steps < until && !slots.isEmpty()) {
+        while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
         return run.slice.summed();
@@ -149,10 +149,10 @@ public final class Firing {
     /** One page of the first slot's. */
     private void runReaders(Run run, long until) {
         Map.Entry<Long, Cause> slot = slots.firstEntry();
-        int limit = (int) Math.max(until - replay.steps, LEAST_PAGE);
+        int limit = (int) Math.max(until - replay.steps(), LEAST_PAGE);
         List<Key> page = replay.readers.page(slot.getKey(), slot.getValue().tables, lastDone, limit);
         for (Key speaker : page) {
-            if (replay.steps >= until) {
+            if (replay.steps() >= until) {
                 return;
             }
             run.rerun(speaker, slot.getValue());

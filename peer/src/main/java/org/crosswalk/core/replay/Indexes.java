@@ -54,6 +54,22 @@ final class Indexes {
         return listed;
     }
 
+    List<Key> ids(Access access, Key entry) {
+        batch.pace();
+        if (found.get(entry) instanceof List<Key> known) {
+            return known;
+        }
+        List<Key> ids = new ArrayList<>(4);
+        int start = access.number() >= 0 ? entry.bytes().length : 0;
+        batch.forEach(
+                new Encoder().raw(entry.bytes()),
+                (key, _) -> ids.add(new Key(Arrays.copyOfRange(key, start, key.length))));
+        if (ids.size() <= SMALL) {
+            found.put(entry, ids);
+        }
+        return ids;
+    }
+
     /** An index has the rows' keys after the entry. Otherwise the entry is a prefix of those keys. */
     private List<Row> scan(boolean isIndex, Key entry, @Nullable Key after, int limit) {
         List<Row> listed = new ArrayList<>(4);

@@ -81,9 +81,9 @@ public final class Replay {
         sayings = new Sayings(batch);
     }
 
-    /** A measure of its work so far: each step of a speaker counts one, and so does each state that a row has taken. */
+    /** A measure of its work so far: each step of a speaker counts one, and so does each state that a row has taken. Large rows count by their size. */
     public long steps() {
-        return steps;
+        return steps + rows.bulkRead();
     }
 
     /** There is no horizon any more. */

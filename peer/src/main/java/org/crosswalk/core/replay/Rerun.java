@@ -127,7 +127,7 @@ final class Rerun {
         }
         unconfirmed += same == null ? 0 : 1;
         if (saying != null) {
-            made.add(saying);
+            made.add(made.size() == kept ? saying : replay.sayings.light(saying));
             step.rests.forEach(rests);
         }
         Tau next = Tau.min(reading.nextNews(), replay.plan.editionAfter(now));

@@ -5,8 +5,10 @@ import java.util.List;
 import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.LongTexts;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -26,6 +28,11 @@ public final class Row {
      * @param concerned the tables whose remote speakers can, as {@link Rel#concerned} gives them
      */
     record Review(List<State> had, List<State> has, Tau firstNews, long concerned) {}
+
+    /** A row with so many bytes takes about as much heap again as a short one. */
+    private static final int BYTES_OF_A_ROW = 2_048;
+
+    private static final int BYTES_OF_A_CELL = 32;
 
     public final Key id;
     public final Rel rel;
@@ -47,8 +54,8 @@ public final class Row {
     public Value @Nullable [] shown;
     public boolean isShownKnown;
 
-    /** As of when its record was last read or written. */
-    int weight = 1;
+    /** As of when it was last read or written. */
+    int recordBytes;
 
     // For the cache.
     int uses;
@@ -79,7 +86,12 @@ public final class Row {
 
     /** How many ordinary rows take as much of the heap. */
     public int weight() {
-        return weight;
+        return 1 + (int) (bytes() / BYTES_OF_A_ROW);
+    }
+
+    /** Its size. A cell that is left out of the record takes heap all the same, once the row is shown or edited. */
+    long bytes() {
+        return recordBytes + (long) BYTES_OF_A_CELL * rel.width;
     }
 
     boolean is(Rel otherRel, List<Value> otherKey) {
@@ -257,8 +269,9 @@ public final class Row {
     }
 
     /** The checkpoint and some events. */
-    byte[] write(int from, int to) {
+    byte[] write(int from, int to, @Nullable LongTexts texts) {
         Encoder out = new Encoder(32 + 128 * (to - from)).number(lastReads).number(segments);
+        out.texts = texts;
         if (segments > 0) {
             base.write(out.tau(baseTau));
             out.flag(shownBase != base);
@@ -276,9 +289,16 @@ public final class Row {
         return out.toBytes();
     }
 
+    /** The same record with its long texts apart. */
+    @SuppressWarnings("NullAway") // Reading and writing need no table.
+    static byte[] rewrite(byte[] record, LongTexts texts) {
+        Row row = new Row(new Key(Batch.NOTHING), null, List.of());
+        row.read(new Decoder(record, texts));
+        return row.write(0, row.events.size(), texts);
+    }
+
     /** Puts a record in front of what it has. */
-    void read(byte[] record) {
-        Decoder in = new Decoder(record);
+    void read(Decoder in) {
         lastReads = in.number();
         segments = in.integer();
         baseTau = segments == 0 ? Tau.NONE : in.tau();

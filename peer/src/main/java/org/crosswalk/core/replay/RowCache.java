@@ -28,6 +28,7 @@ final class RowCache {
     private final int[] gone;
 
     private long weight;
+    private long bytes;
     /** Counts the trims. All uses between two are one. */
     private int period;
 
@@ -50,14 +51,31 @@ final class RowCache {
         int known = gone[placeOf(row)];
         row.uses = 1 + ((known & ~USES_MASK) == markOf(row) ? known & USES_MASK : 0);
         row.lastUse = period;
-        weight += row.weight;
+        count(row, 1);
         all.put(row.id, row);
         fresh.add(row);
     }
 
-    void setWeight(Row row, int other) {
-        weight += other - row.weight;
-        row.weight = other;
+    void resize(Row row, int recordBytes) {
+        count(row, -1);
+        row.recordBytes = recordBytes;
+        count(row, 1);
+    }
+
+    private void count(Row row, long sign) {
+        weight += sign * row.weight();
+        bytes += sign * row.bytes();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** It stops at one that is still to be written. */
+    void dropNewest(int count) {
+        for (int left = count; left > 0 && !fresh.getLast().isDirty; left--) {
+            drop(fresh.removeLast());
+        }
     }
 
     Collection<Row> rows() {
@@ -69,7 +87,7 @@ final class RowCache {
         fresh.clear();
         pending.clear();
         popular.clear();
-        weight = 0;
+        weight = bytes = 0;
     }
 
     void trim(Rows.Hiding hiding) {
@@ -113,7 +131,7 @@ final class RowCache {
 
     private void drop(Row row) {
         all.remove(row.id);
-        weight -= row.weight;
+        count(row, -1);
         gone[placeOf(row)] = markOf(row) | Math.min(row.uses, USES_MASK);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Access;
@@ -44,9 +45,6 @@ public final class Rows {
     /** A page of wide rows ends early, so only an empty one is the last. */
     private static final int PAGE_BYTES = 1 << 20;
 
-    /** A record with so many bytes takes about as much heap again as a short one. */
-    private static final int BYTES_OF_A_ROW = 2_048;
-
     /** Stands for a new row until the turn ends, so that scans find it. */
     static final byte[] BLANK = {0};
 
@@ -66,6 +64,8 @@ public final class Rows {
     private final List<Row> dirty = new ArrayList<>();
     /** The dirty rows that a scan may not find yet. */
     private final List<Row> unwritten = new ArrayList<>();
+
+    private long bulkRead;
 
     public Rows(Plan plan, Batch batch, Limits limits) {
         cache = new RowCache(limits.cachedRows());
@@ -156,15 +156,17 @@ public final class Rows {
         if (record != null && record.length > BLANK.length) {
             row.isStored = true;
             Arrays.fill(row.isSilent, false);
-            row.read(record);
-            row.weight = weightOf(record);
+            row.read(new Decoder(record));
+            row.recordBytes = record.length;
         }
+        bulkRead += row.weight() - 1;
         cache.add(row);
         return row;
     }
 
-    private static int weightOf(byte[] record) {
-        return 1 + record.length / BYTES_OF_A_ROW;
+    /** By how much the rows that it has brought into the heap so far outweigh ordinary ones. Whatever cuts work into slices counts it. */
+    public long bulkRead() {
+        return bulkRead;
     }
 
     /** Up to so many rows that may have these values, after the given row. */
@@ -173,6 +175,14 @@ public final class Rows {
             return after == null && mayHave(access.rel(), values) ? List.of(get(access.rel(), values)) : List.of();
         }
         return isEmpty(access) ? List.of() : indexes.find(access, entry(access, values), after, limit);
+    }
+
+    /** All that {@link #find} would give, without reading them. */
+    public List<Key> ids(Access access, List<Value> values) {
+        if (access.isKey()) {
+            return mayHave(access.rel(), values) ? List.of(entry(access, values)) : List.of();
+        }
+        return isEmpty(access) ? List.of() : indexes.ids(access, entry(access, values));
     }
 
     /**
@@ -297,6 +307,18 @@ public final class Rows {
         return cache.rows().size();
     }
 
+    public long bytesInHand() {
+        return cache.bytes();
+    }
+
+    /** Runs some reading, which says whether it has kept a row. If not, those that it has brought into the heap leave it again. */
+    public void glance(BooleanSupplier keepsSome) {
+        int before = inHand();
+        if (!keepsSome.getAsBoolean()) {
+            cache.dropNewest(inHand() - before);
+        }
+    }
+
     /** Writes each changed row once. */
     public void flush() {
         Predicate<Event> isGone = event -> event.died != 0 && !hiding.isPending(event.died);
@@ -305,9 +327,9 @@ public final class Rows {
             row.events.removeIf(isGone);
             archive.putAway(row, hiding);
             if (row.isStored || !row.events.isEmpty() || row.segments > 0) {
-                byte[] record = row.write(0, row.events.size());
+                byte[] record = row.write(0, row.events.size(), null);
                 batch.put(row.id.bytes(), record);
-                cache.setWeight(row, weightOf(record));
+                cache.resize(row, record.length);
             }
             row.isDirty = row.isUnpacked = false;
         }

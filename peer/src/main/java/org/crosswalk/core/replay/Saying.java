@@ -1,11 +1,13 @@
 package org.crosswalk.core.replay;
 
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.LongTexts;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +58,15 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
         return later.isOfSameTxn(tau) ? said : said.settled();
     }
 
-    Encoder write() {
+    boolean hasLongText() {
+        return said.claims().stream()
+                .flatMap(given -> Arrays.stream(given.claim().cells()))
+                .anyMatch(cell -> cell != null && LongTexts.isLong(cell.content()));
+    }
+
+    Encoder write(LongTexts texts) {
         Encoder out = new Encoder(32 + 128 * said.claims().size()).number(dead.size());
+        out.texts = texts;
         for (int i = 0; i < dead.size(); i++) {
             out.tau(dead.get(i));
         }

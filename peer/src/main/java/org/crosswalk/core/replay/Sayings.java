@@ -9,6 +9,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.LongTexts;
 import org.crosswalk.model.value.Tau;
 
 /** The timeline of what each speaker has said: one record for each tau at which that changed, the latest first. */
@@ -17,7 +18,10 @@ final class Sayings {
 
     private final Batch batch;
 
+    private final LongTexts texts;
+
     Sayings(Batch batch) {
+        texts = Archive.textsIn(batch);
         this.batch = batch;
     }
 
@@ -43,7 +47,7 @@ final class Sayings {
             Encoder prefix = prefix(Space.SAID, row, side);
             batch.scan(prefix, prefix, (key, value) -> {
                 Tau tau = new Decoder(inverted(Arrays.copyOfRange(key, prefix.size(), key.length))).tau();
-                found.add(Saying.read(tau, new Decoder(value)));
+                found.add(Saying.read(tau, new Decoder(value, texts)));
                 return tau.isAtLeast(txn);
             });
         }
@@ -55,7 +59,14 @@ final class Sayings {
 
     void put(Row row, Side side, Saying saying) {
         row.isSilent[side.code] = false;
-        batch.put(key(row, side, saying.tau()), saying.write());
+        batch.put(key(row, side, saying.tau()), saying.write(texts));
+    }
+
+    /** The same as it is once stored, and so without its long texts in the heap. */
+    Saying light(Saying saying) {
+        return saying.hasLongText()
+                ? Saying.read(saying.tau(), new Decoder(saying.write(texts).toBytes(), texts))
+                : saying;
     }
 
     void delete(Row row, Side side, Tau tau) {

@@ -28,6 +28,7 @@ public enum Space {
     LIMITED('!'),
     ROW('r'),
     ARCHIVE('z'),
+    LONG_TEXT('"'),
     INDEX('i'),
     TALLY('y'),
     JOB('f'),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what an {@link Encoder} wrote. Malformed input ends in a runtime exception, never in a huge allocation. */
 public final class Decoder {
@@ -27,6 +28,14 @@ public final class Decoder {
 
     private final byte[] bytes;
     private int position;
+
+    /** See {@link Encoder#texts}. */
+    public @Nullable LongTexts texts;
+
+    public Decoder(byte[] bytes, @Nullable LongTexts texts) {
+        this(bytes, 0);
+        this.texts = texts;
+    }
 
     public Decoder(byte[] bytes) {
         this(bytes, 0);

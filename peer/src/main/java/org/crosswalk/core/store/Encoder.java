@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Writes keys, records and frames. No encoding is a prefix of another, and fixed-width numbers sort by size. */
 public final class Encoder {
@@ -26,6 +27,9 @@ public final class Encoder {
 
     private byte[] bytes;
     private int size;
+
+    /** If it is set, cells have their long texts there. */
+    public @Nullable LongTexts texts;
 
     public Encoder() {
         this(64);

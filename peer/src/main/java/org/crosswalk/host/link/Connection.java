@@ -6,6 +6,7 @@ import static org.crosswalk.host.link.Wire.KEEP;
 import static org.crosswalk.host.link.Wire.PING;
 import static org.crosswalk.host.link.Wire.ROSTER;
 
+import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -20,6 +21,8 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -30,7 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One TLS connection, from its handshake until it closes. {@link Wire} says what is sent when. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    static final int MAX_FRAME_BYTES = 64 << 20;
+    static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** The engine's frames have any length, since a change is never split. */
+    static final int PIECE_BYTES = 4 << 20;
+
+    /** 512 MiB, which is more than a transaction may read and write. */
+    private static final int MOST_PIECES = 128;
 
     private static final int HEADER_BYTES = Integer.BYTES + 1;
 
@@ -62,6 +71,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The number of the roster that the other end has or has been sent; negative until its hello. */
     private long theirRoster = -1;
 
+    /** What has come of a long frame. */
+    private final List<byte[]> pieces = new ArrayList<>(0);
+
     private boolean hasAsked;
     private boolean hasSentRoster;
     private boolean isAsked;
@@ -87,7 +99,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void install() {
         channel.pipeline()
-                .addLast(tls, new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES + HEADER_BYTES, 0, 4, 0, 4), this);
+                .addLast(tls, new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES + HEADER_BYTES, 0, 4, 0, 4), this);
     }
 
     @Override
@@ -108,7 +120,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         byte kind = message.readByte();
         if (kind == FRAME && adopted && neighbour != null) {
-            links.received(neighbour, this, ByteBufUtil.getBytes(message));
+            pieces.add(ByteBufUtil.getBytes(message));
+            byte[] frame = pieces.size() == 1 ? pieces.getFirst() : Bytes.concat(pieces.toArray(byte[][]::new));
+            pieces.clear();
+            links.received(neighbour, this, frame);
+        } else if (kind == Wire.PIECE
+                && adopted
+                && message.readableBytes() == PIECE_BYTES
+                && pieces.size() < MOST_PIECES) {
+            pieces.add(ByteBufUtil.getBytes(message));
         } else if (kind == HELLO) {
             Wire.requireVersion(message.readInt());
             long confirmed = message.readLong();
@@ -241,7 +261,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void send(byte[] frame) {
-        write(FRAME, Unpooled.wrappedBuffer(frame));
+        int sent = 0;
+        for (; frame.length - sent > PIECE_BYTES; sent += PIECE_BYTES) {
+            write(Wire.PIECE, Unpooled.wrappedBuffer(frame, sent, PIECE_BYTES));
+        }
+        write(FRAME, Unpooled.wrappedBuffer(frame, sent, frame.length - sent));
     }
 
     void flush() {

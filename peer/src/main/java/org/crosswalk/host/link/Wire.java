@@ -30,6 +30,9 @@ public final class Wire {
     /** The authority's courier asks for all the rosters that a peer has. A hello follows them. */
     static final byte RECALL = 6;
 
+    /** The next bytes of a frame that is too long for one message. A {@link #FRAME} has its last ones. */
+    static final byte PIECE = 7;
+
     static final int HELLO_BYTES = Integer.BYTES + Long.BYTES;
 
     private Wire() {}

@@ -5,9 +5,14 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 
 /** What one cell holds. Two values that are fitted to one {@link Type} are the same exactly if they are equal. */
-public sealed interface Value {
+public sealed interface Value extends Content {
     @SuppressWarnings("ClassInitializationDeadlock") // Nothing else makes a Null, so nothing else initializes it.
     Value NULL = new Null();
+
+    @Override
+    default Value read() {
+        return this;
+    }
 
     /** Neither NULL nor a placeholder. */
     default boolean isReal() {

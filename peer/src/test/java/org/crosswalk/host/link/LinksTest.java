@@ -104,7 +104,17 @@ class LinksTest {
         awaitSteady(north, south);
         Random random = new Random(1);
         List<byte[]> sent = new ArrayList<>();
-        for (int size : new int[] {0, 1, 16_379, 16_384, Connection.MAX_FRAME_BYTES, 7}) {
+        for (int size : new int[] {
+            0,
+            1,
+            16_379,
+            16_384,
+            Connection.PIECE_BYTES,
+            Connection.PIECE_BYTES + 1,
+            Connection.MAX_MESSAGE_BYTES,
+            Connection.MAX_MESSAGE_BYTES + 1,
+            7
+        }) {
             sent.add(new byte[size]);
             random.nextBytes(sent.getLast());
             north.send("south", sent.getLast());

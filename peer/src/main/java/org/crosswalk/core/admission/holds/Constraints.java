@@ -14,6 +14,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.network.Table;
@@ -120,27 +121,47 @@ public final class Constraints {
         Set<Row> found = new LinkedHashSet<>(2);
         Tables shown = visibility.tables();
         for (List<Value> spelling : shown.spellings(by.rel, by.access.columns(), probe(by, values))) {
-            List<Row> page = null;
-            while (found.size() < enough && (page == null || page.size() == PAGE)) {
-                page = rows.find(by.access, spelling, page == null ? null : page.getLast().id, PAGE);
-                for (Row item : page) {
-                    boolean isMerged = visibility.view(item) == null
-                            && visibility.state(item).live(by.rel) != null;
-                    Row first = isMerged
-                            ? rows.get(
-                                    by.rel,
-                                    requireNonNull(shown.row(by.rel, item.key))
-                                            .parts()
-                                            .getFirst()
-                                            .key())
-                            : item;
-                    if (Arrays.equals(by.of(visibility.view(first)), values)) {
-                        found.add(first);
-                    }
-                }
+            List<Row> page = rows.find(by.access, spelling, null, PAGE);
+            addHaving(by, values, page, found);
+            if (page.size() == PAGE) {
+                addLater(by, values, spelling, page.getLast().id, enough, found);
             }
         }
         return List.copyOf(found);
+    }
+
+    /** Any number of rows can have had the values, as a placeholder's children have. Those do not stay in the heap. */
+    private void addLater(Columns by, Value[] values, List<Value> spelling, Key after, int enough, Set<Row> found) {
+        List<Row> page = new ArrayList<>();
+        for (Key last = after;
+                last != null && found.size() < enough;
+                last = page.size() == PAGE ? page.getLast().id : null) {
+            Key done = last;
+            page.clear();
+            rows.glance(() ->
+                    page.addAll(rows.find(by.access, spelling, done, PAGE)) && addHaving(by, values, page, found));
+        }
+    }
+
+    /** Returns whether it has added any. */
+    private boolean addHaving(Columns by, Value[] values, List<Row> items, Set<Row> found) {
+        int before = found.size();
+        for (Row item : items) {
+            boolean isMerged =
+                    visibility.view(item) == null && visibility.state(item).live(by.rel) != null;
+            Row first = isMerged
+                    ? rows.get(
+                            by.rel,
+                            requireNonNull(visibility.tables().row(by.rel, item.key))
+                                    .parts()
+                                    .getFirst()
+                                    .key())
+                    : item;
+            if (Arrays.equals(by.of(visibility.view(first)), values)) {
+                found.add(first);
+            }
+        }
+        return found.size() > before;
     }
 
     /** What is wrong with a row by itself, or null. */

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Holds {
     private static final int PAGE = 256;
 
-    /** Readers notice this one, so it is never tiny. */
-    private static final int LEAST_HOLDS_OF_A_STEP = 64;
-
     private final Plan plan;
     private final Batch batch;
     private final Meta meta;
@@ -41,7 +38,7 @@ public final class Holds {
     private final StepMaker stepMaker;
     private final Collisions collisions;
     private final LargeSteps largeSteps;
-    private final int holdsOfAStep;
+    private final Limits limits;
 
     /** The step of the own transaction that is being tried on a branch. */
     private @Nullable PreparedStep ofBranch;
@@ -62,7 +59,7 @@ public final class Holds {
                 rows, visibility, checks.constraints(), checks.related(), standing, trial, strictOrder, checks::finder);
         stepMaker = new StepMaker(batch, meta, visibility, trial, steps);
         largeSteps = new LargeSteps(checks, steps, limits);
-        holdsOfAStep = Math.max(LEAST_HOLDS_OF_A_STEP, limits.rowsPerSlice());
+        this.limits = limits;
         standing.onAdd(this::noteHold);
     }
 
@@ -77,18 +74,29 @@ public final class Holds {
         }
     }
 
-    /** After a start. Each hold is tried again, a page at a time, since the constraints or the trust may have changed. */
+    /** After a start. Each hold is tried again, a step's worth at a time, since the constraints or the trust may have changed. */
     public void load(Runnable whileTheyStand) {
         standing.load(writer -> visibility.setHeld(writer, true, Part.allOf(batch, writer.txn())), visibility::trim);
         whileTheyStand.run();
-        standing.forEach(standing::disturb, () -> {
-            settle(List.of());
-            visibility.trim();
-            rows.flush();
-            meta.save(batch);
-            batch.commit();
+        standing.forEach(standing::putOff, () -> {
+            tryAllPutOff();
+            save();
         });
+        tryAllPutOff();
         settle(List.of());
+    }
+
+    private void tryAllPutOff() {
+        while (tryMore() && standing.hasPutOff()) {
+            save();
+        }
+    }
+
+    private void save() {
+        visibility.trim();
+        rows.flush();
+        meta.save(batch);
+        batch.commit();
     }
 
     public Constraints constraints() {
@@ -106,7 +114,9 @@ public final class Holds {
 
     /** Shows these writes in one step, less what must be held. */
     public void show(List<PendingWrite> writes) {
-        if (largeSteps.finish(writes) instanceof PreparedStep prepared) {
+        if (!largeSteps.concern(writes) && trial.uncoverWithin(writes, limits.rowsOfLargeWave())) {
+            settle(writes);
+        } else if (largeSteps.finish(writes) instanceof PreparedStep prepared) {
             take(prepared, writes, List.of());
         } else {
             trial.uncover(writes);
@@ -129,7 +139,7 @@ public final class Holds {
         prepared.holdsToTry().forEach(standing::disturb);
         faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
         trial.observer.uncovered(writes);
-        stepMaker.publish(writes, settlement.settle(List.of(), holdsOfAStep), prepared);
+        stepMaker.publish(writes, settlement.settle(List.of(), withinAStep()), prepared);
         trial.observer.shown();
         checks.noteCollisions(prepared);
         trial.end();
@@ -231,16 +241,21 @@ public final class Holds {
 
     /** Tries some of the holds that a step has left for later, and returns whether there were any. */
     public boolean tryMore() {
-        if (!standing.takeUp(holdsOfAStep)) {
+        if (!standing.takeUp(new StepRoom(rows, trial, limits))) {
             return false;
         }
         settle(List.of());
         return true;
     }
 
+    private Runnable withinAStep() {
+        StepRoom room = new StepRoom(rows, trial, limits);
+        return () -> standing.putOffBeyond(room);
+    }
+
     private void settle(List<PendingWrite> writes) {
         trial.observer.uncovered(writes);
-        stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? Integer.MAX_VALUE : holdsOfAStep));
+        stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? () -> {} : withinAStep()));
         trial.observer.shown();
         trial.rows().forEach(item -> collisions.review(item.row));
         largeSteps.noteOtherStep(trial.rows());

@@ -52,6 +52,9 @@ final class LargeStep {
     /** Mostly what they lack is still to come. */
     private final SequencedSet<Key> faulty = new LinkedHashSet<>();
 
+    /** The items that mention a placeholder which a page has bound, and that had no room in it. */
+    private final SequencedSet<Key> leftOut = new LinkedHashSet<>();
+
     /** What the page has of the writes, a row to each. */
     private final List<Part> pieces = new ArrayList<>();
 
@@ -111,6 +114,7 @@ final class LargeStep {
             write.dropParts();
         }
         endPage(false);
+        lookAtLeftOut();
         while (!more.isEmpty() && !faulty.isEmpty() && clearsSomeFaults()) {}
     }
 
@@ -130,7 +134,7 @@ final class LargeStep {
             prepared.noteChanged(piece);
             return;
         }
-        trial.beforeUncovering(piece);
+        trial.takeWithin(pageWeight, leftOut, () -> trial.beforeUncovering(piece));
         pieces.add(piece);
         if (trial.weight() >= pageWeight) {
             endPage(false);
@@ -148,12 +152,22 @@ final class LargeStep {
 
     private void lookAgain(List<Key> items) {
         for (Key item : items) {
-            trial.takeWithRelated(rows.get(item));
+            trial.takeWithin(pageWeight, leftOut, () -> trial.takeWithRelated(rows.get(item)));
             if (trial.weight() >= pageWeight) {
                 endPage(true);
             }
         }
         endPage(true);
+        lookAtLeftOut();
+    }
+
+    private void lookAtLeftOut() {
+        while (!leftOut.isEmpty()) {
+            trial.lookAgain(rows.get(leftOut.removeFirst()));
+            if (trial.weight() >= pageWeight || leftOut.isEmpty()) {
+                endPage(true);
+            }
+        }
     }
 
     /** Without {@code checksAll}, what a row has in common with the one that shows is taken to be sound, unless the draft has changed it. */

@@ -54,7 +54,13 @@ final class LargeSteps {
         return weight >= limits.rowsOfLargeWave();
     }
 
-    /** The step of these writes. Null if it is small, or has a fault. */
+    /** Whether these writes are large, or their step has been begun. */
+    boolean concern(List<PendingWrite> writes) {
+        return weight(writes) >= limits.rowsOfLargeStep()
+                || (!byWave.isEmpty() && writes.stream().anyMatch(write -> byWave.containsKey(write.wave())));
+    }
+
+    /** The step of these writes. Null if it has a fault. */
     @Nullable
     PreparedStep finish(List<PendingWrite> writes) {
         LargeStep step = null;
@@ -66,9 +72,6 @@ final class LargeSteps {
                     drop(begun);
                 }
             }
-        }
-        if (step == null && weight(writes) < limits.rowsOfLargeStep()) {
-            return null;
         }
         LargeStep whole = step != null ? step : begin();
         whole.add(writes.stream().filter(write -> !whole.has(write)).toList());

@@ -17,6 +17,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -24,6 +25,8 @@ import org.crosswalk.model.value.Value;
 
 /** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
 public final class RelatedRows {
+    private static final int FEW = 32;
+
     private final Plan plan;
     private final Rows rows;
     private final Visibility visibility;
@@ -41,13 +44,34 @@ public final class RelatedRows {
 
     /** {@code seen} are the values whose rows were given before. */
     public void forEach(Row row, Set<Value> seen, Consumer<Row> visitor) {
-        if (row.rel.isBindings() || mayVoidAFill(row)) {
-            for (Value value : seen.contains(row.key.getFirst()) ? List.<Value>of() : everSame(row.key.getFirst())) {
-                seen.add(value);
-                mentions.forEach(access -> rows.find(access, List.of(value), null, Integer.MAX_VALUE)
-                        .forEach(visitor));
-            }
+        mentioning(row, seen).forEach(id -> visitor.accept(rows.get(id)));
+        forEachMerged(row, visitor);
+    }
+
+    /** The same for a visitor that says whether it keeps an item. Most of the others do not stay in the heap. */
+    public void glanceAtEach(Row row, Predicate<Row> keeps) {
+        List<Key> ids = mentioning(row, new HashSet<>());
+        ids.forEach(id -> rows.glance(() -> keeps.test(rows.get(id)) || ids.size() <= FEW));
+        forEachMerged(row, other -> {
+            var _ = keeps.test(other);
+        });
+    }
+
+    /** The items that have a placeholder whose value depends on this one. They can be any number. */
+    List<Key> mentioning(Row row, Set<Value> seen) {
+        if (!(row.rel.isBindings() || mayVoidAFill(row)) || seen.contains(row.key.getFirst())) {
+            return List.of();
         }
+        List<Key> ids = new ArrayList<>();
+        for (Value value : everSame(row.key.getFirst())) {
+            seen.add(value);
+            mentions.forEach(access -> ids.addAll(rows.ids(access, List.of(value))));
+        }
+        return ids;
+    }
+
+    /** The item itself, and those that it merges or moves with. */
+    void forEachMerged(Row row, Consumer<Row> visitor) {
         if (!row.rel.isBindings()) {
             spellings(row).forEach(visitor);
             movedWith(row).forEach(moved -> spellings(moved).forEach(visitor));

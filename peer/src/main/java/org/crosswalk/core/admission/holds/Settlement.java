@@ -68,15 +68,15 @@ final class Settlement {
     /**
      * Returns the writers whose standing holds are lifted.
      *
-     * @param mostHolds one parent can lift any number of holds. Those beyond so many are put off for later steps
+     * @param putOffSome leaves some of the disturbed holds for later steps
      */
-    Set<Tau> settle(List<PendingWrite> writes, int mostHolds) {
+    Set<Tau> settle(List<PendingWrite> writes, Runnable putOffSome) {
         Set<Tau> released = new HashSet<>();
         Set<Tau> uncovered = new HashSet<>();
         writes.forEach(write ->
                 write.transactions().stream().filter(visibility::isStrict).forEach(uncovered::add));
         trial.refresh();
-        standing.putOffAllBut(mostHolds);
+        putOffSome.run();
         for (boolean isSettled = false; !isSettled; ) {
             trial.refresh();
             if (standing.isDisturbed()) {
@@ -93,7 +93,7 @@ final class Settlement {
                 trial.disturbance()
                         .disturbForMatches(writer ->
                                 tried.getOrDefault(writer, List.of()).stream().anyMatch(Fault::isOfFollower));
-                standing.putOffAllBut(mostHolds);
+                putOffSome.run();
                 isSettled = !standing.isDisturbed();
             } else if (faults.getFirst().isOfFollower()) {
                 holdFollowers(faults);

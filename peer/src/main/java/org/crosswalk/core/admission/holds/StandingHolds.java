@@ -171,19 +171,28 @@ final class StandingHolds {
         return taken;
     }
 
+    void putOff(Tau writer) {
+        disturbed.remove(writer);
+        putOff.add(writer);
+    }
+
+    boolean hasPutOff() {
+        return !putOff.isEmpty();
+    }
+
     /** Only the oldest stay disturbed. */
-    void putOffAllBut(int most) {
-        if (disturbed.size() > most) {
-            List<Tau> all = takeDisturbed().stream().sorted().toList();
-            disturbed.addAll(all.subList(0, most));
-            putOff.addAll(all.subList(most, all.size()));
+    void putOffBeyond(StepRoom room) {
+        if (isDisturbed()) {
+            List<Tau> all = disturbed.stream().sorted().toList();
+            all.subList(room.admit(all).size(), all.size()).forEach(this::putOff);
         }
     }
 
     /** Disturbs the oldest of those that were put off, and returns whether there were any. */
-    boolean takeUp(int most) {
-        while (disturbed.size() < most && !putOff.isEmpty()) {
-            disturbed.add(putOff.removeFirst());
+    boolean takeUp(StepRoom room) {
+        for (Tau writer : room.admit(putOff)) {
+            putOff.remove(writer);
+            disturbed.add(writer);
         }
         return isDisturbed();
     }

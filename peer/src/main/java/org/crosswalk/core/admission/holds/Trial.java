@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
@@ -50,6 +52,11 @@ final class Trial {
 
     private Disturbance disturbance;
     private long weight;
+
+    /** Once it weighs so much, the items that only mention a placeholder are left out, and listed. */
+    private long mostWeight = Long.MAX_VALUE;
+
+    private Collection<Key> leftOut = new ArrayList<>(0);
 
     Trial(
             Plan plan,
@@ -141,15 +148,34 @@ final class Trial {
         observer.ended();
     }
 
+    /** Takes rows in, and lists the related ones that it has no room for. The caller must look at those in other trials. */
+    void takeWithin(long most, Collection<Key> rest, Runnable taking) {
+        mostWeight = most;
+        leftOut = rest;
+        taking.run();
+        mostWeight = Long.MAX_VALUE;
+    }
+
     void uncover(List<PendingWrite> writes) {
+        var _ = uncoverWithin(writes, Long.MAX_VALUE);
+    }
+
+    /** If they may change more rows than it has room for, it ends instead, and says so. */
+    boolean uncoverWithin(List<PendingWrite> writes, long most) {
         Set<Tau> waves = new HashSet<>();
+        List<Key> rest = new ArrayList<>(0);
         for (PendingWrite write : writes) {
-            write.parts(batch).forEach(this::beforeUncovering);
+            takeWithin(most, rest, () -> write.parts(batch).forEach(this::beforeUncovering));
             waves.add(write.wave());
+        }
+        if (!rest.isEmpty()) {
+            end();
+            return false;
         }
         announce(serial -> waves.contains(visibility.pendingWave(serial)));
         writes.forEach(write -> write.uncover(visibility, batch));
         related.forget();
+        return true;
     }
 
     void announce(LongPredicate isUncovered) {
@@ -251,10 +277,19 @@ final class Trial {
             stale.add(item);
             item.hasRelated = true;
             item.movesOthers |= row.rel.isBindings();
-            related.forEach(row, rebound, other -> {
+            Consumer<Row> taker = other -> {
                 lookAgain(other);
                 item.movesOthers |= !other.id.equals(row.id) && !other.events.isEmpty();
-            });
+            };
+            for (Key id : related.mentioning(row, rebound)) {
+                if (weight < mostWeight) {
+                    taker.accept(rows.get(id));
+                } else {
+                    leftOut.add(id);
+                    item.movesOthers |= !id.equals(row.id);
+                }
+            }
+            related.forEachMerged(row, taker);
         }
     }
 
