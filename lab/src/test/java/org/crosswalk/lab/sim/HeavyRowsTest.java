@@ -8,6 +8,7 @@ import static org.crosswalk.lab.sim.Networks.value;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;

@@ -6,7 +6,7 @@ public final class Format {
     public static final int CURRENT = 12;
 
     /** How many changes of records there have been since {@link #EARLIEST_IN_PLACE}. A new store needs none of them. */
-    public static final int MIGRATIONS = 1;
+    public static final int MIGRATIONS = 2;
 
     /** A store of this format or a later one is migrated in place, and its peer goes on where it stopped. */
     public static final int EARLIEST_IN_PLACE = 10;
