@@ -6,7 +6,9 @@
 
 ## The measure
 
-`Rows` is the one door by which a row enters the heap, so it counts there: the record's bytes, and 32 for each cell, since a default takes heap and no record. `bulkRead` is what rows weigh beyond ordinary ones. It is added to the steps of replay, so every budget that counted steps now counts bytes, and ordinary rows are sliced as before.
+`Rows` is the one door by which a row enters the heap, so it counts there: the record's bytes, and 32 for each cell, since a default takes heap and no record. `bulkRead` is the weight of those over 32 kB. It is added to the steps of replay, so every budget that counted steps now counts bytes, and ordinary rows are sliced as before.
+
+At first every row over 2 kB counted. Much edited rows are that large, and two seeds of the simulator with contradicting cycles then passed their limits on traffic and work. Those seeds are close to their limits, which is an open bug of its own.
 
 ## What could not just be counted
 

@@ -7,7 +7,9 @@ final class Effort implements Runnable {
     /** What entering an ordinary row takes. */
     private static final int LOOKS_FOR_A_ROW = 16;
 
-    private static final int BYTES_FOR_A_LOOK = 256;
+    // In bytes.
+    private static final int READ_FOR_A_LOOK = 1_024;
+    private static final int WRITTEN_FOR_A_LOOK = 256;
 
     private final Rows rows;
     private final long allowance;
@@ -25,7 +27,7 @@ final class Effort implements Runnable {
 
     /** In looks. */
     private long bulk() {
-        return rows.bulkRead() * LOOKS_FOR_A_ROW + rows.batch.bytesPut() / BYTES_FOR_A_LOOK;
+        return rows.bytesInHand() / READ_FOR_A_LOOK + rows.batch.bytesPut() / WRITTEN_FOR_A_LOOK;
     }
 
     @Override

@@ -45,6 +45,9 @@ public final class Rows {
     /** A page of wide rows ends early, so only an empty one is the last. */
     private static final int PAGE_BYTES = 1 << 20;
 
+    /** A much edited row weighs this much too. Smaller slices for those would part more retractions from their replacements. */
+    private static final int ORDINARY_WEIGHT = 16;
+
     /** Stands for a new row until the turn ends, so that scans find it. */
     static final byte[] BLANK = {0};
 
@@ -159,12 +162,12 @@ public final class Rows {
             row.read(new Decoder(record));
             row.recordBytes = record.length;
         }
-        bulkRead += row.weight() - 1;
+        bulkRead += row.weight() > ORDINARY_WEIGHT ? row.weight() : 0;
         cache.add(row);
         return row;
     }
 
-    /** By how much the rows that it has brought into the heap so far outweigh ordinary ones. Whatever cuts work into slices counts it. */
+    /** The weight of the heavy rows that it has brought into the heap so far. Whatever cuts work into slices counts it. */
     public long bulkRead() {
         return bulkRead;
     }
@@ -311,10 +314,10 @@ public final class Rows {
         return cache.bytes();
     }
 
-    /** Runs some reading, which says whether it has kept a row. If not, those that it has brought into the heap leave it again. */
+    /** Runs some reading, which says whether it has kept a row. If not, and the heap has many, those that it has brought in leave again. */
     public void glance(BooleanSupplier keepsSome) {
         int before = inHand();
-        if (!keepsSome.getAsBoolean()) {
+        if (!keepsSome.getAsBoolean() && cache.bytes() > 16 * PAGE_BYTES) {
             cache.dropNewest(inHand() - before);
         }
     }

@@ -114,7 +114,7 @@ final class LargeStep {
             write.dropParts();
         }
         endPage(false);
-        lookAtLeftOut();
+        lookAtLeftOut(false);
         while (!more.isEmpty() && !faulty.isEmpty() && clearsSomeFaults()) {}
     }
 
@@ -141,9 +141,13 @@ final class LargeStep {
         }
     }
 
-    /** Looks at the oldest page of the faulty items, and returns whether none of them is so any more. */
+    /** Returns whether the oldest page of the faulty items is so no more. Mostly the first of them tells. */
     private boolean clearsSomeFaults() {
-        List<Key> oldest = faulty.stream().limit(pageWeight).toList();
+        return clearsOldest(1) && clearsOldest(pageWeight);
+    }
+
+    private boolean clearsOldest(int count) {
+        List<Key> oldest = faulty.stream().limit(count).toList();
         oldest.forEach(faulty::remove);
         int others = faulty.size();
         lookAgain(oldest);
@@ -158,14 +162,14 @@ final class LargeStep {
             }
         }
         endPage(true);
-        lookAtLeftOut();
+        lookAtLeftOut(true);
     }
 
-    private void lookAtLeftOut() {
+    private void lookAtLeftOut(boolean checksAll) {
         while (!leftOut.isEmpty()) {
             trial.lookAgain(rows.get(leftOut.removeFirst()));
             if (trial.weight() >= pageWeight || leftOut.isEmpty()) {
-                endPage(true);
+                endPage(checksAll);
             }
         }
     }

@@ -25,8 +25,6 @@ import org.crosswalk.model.value.Value;
 
 /** Which items' visible rows may change with an item. It goes by all that has ever been bound, so it does not depend on what shows. */
 public final class RelatedRows {
-    private static final int FEW = 32;
-
     private final Plan plan;
     private final Rows rows;
     private final Visibility visibility;
@@ -50,8 +48,7 @@ public final class RelatedRows {
 
     /** The same for a visitor that says whether it keeps an item. Most of the others do not stay in the heap. */
     public void glanceAtEach(Row row, Predicate<Row> keeps) {
-        List<Key> ids = mentioning(row, new HashSet<>());
-        ids.forEach(id -> rows.glance(() -> keeps.test(rows.get(id)) || ids.size() <= FEW));
+        mentioning(row, new HashSet<>()).forEach(id -> rows.glance(() -> keeps.test(rows.get(id))));
         forEachMerged(row, other -> {
             var _ = keeps.test(other);
         });

@@ -282,7 +282,7 @@ final class Trial {
                 item.movesOthers |= !other.id.equals(row.id) && !other.events.isEmpty();
             };
             for (Key id : related.mentioning(row, rebound)) {
-                if (weight < mostWeight) {
+                if (weight < mostWeight || items.containsKey(id)) {
                     taker.accept(rows.get(id));
                 } else {
                     leftOut.add(id);
