@@ -8,7 +8,7 @@ final class Effort implements Runnable {
     private static final int LOOKS_FOR_A_ROW = 16;
 
     // In bytes.
-    private static final int READ_FOR_A_LOOK = 1_024;
+    private static final int READ_FOR_A_LOOK = 512;
     private static final int WRITTEN_FOR_A_LOOK = 256;
 
     private final Rows rows;
