@@ -138,6 +138,7 @@ paths:
       summary: Stream the steps that change the tables
       parameters:
         - {name: table, in: query, description: Table names with commas between them., schema: {type: string}}
+        - {name: births, in: query, description: Whether changes tell which rows leave and come to their keys., schema: {type: boolean}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
       responses:
         "200":
@@ -549,6 +550,8 @@ components:
         table: {type: string}
         key: {$ref: "#/components/schemas/Cells"}
         row: {$ref: "#/components/schemas/Row"}
+        left: {type: string, description: The birth of the row that has left this key.}
+        came: {type: string, description: The birth of the row that has come to this key.}
     Explanation:
       type: object
       required: [table, key, row, existence, cells]

@@ -12,6 +12,11 @@ import org.crosswalk.model.value.Value;
 
 /** The stored form of a step's transactions and changes. */
 record StepCodec(Plan plan) {
+    // What a change has. Up to format 11 that could only be a row.
+    private static final int ROW = 1;
+    private static final int LEFT = 2;
+    private static final int CAME = 4;
+
     Encoder writeNames(Collection<Tau> transactions, Encoder out) {
         return out.list(transactions, out::tau);
     }
@@ -21,22 +26,32 @@ record StepCodec(Plan plan) {
     }
 
     Encoder write(List<Step.Change> changes, Encoder out) {
-        return out.list(
-                changes,
-                change -> out.number(plan.rel(change.table().name()).index)
-                        .flag(change.row() != null)
-                        .values(change.row() != null ? change.row() : change.key()));
+        return out.list(changes, change -> {
+            out.number(plan.rel(change.table().name()).index)
+                    .octet((change.row() != null ? ROW : 0)
+                            | (change.left() != 0 ? LEFT : 0)
+                            | (change.came() != 0 ? CAME : 0))
+                    .values(change.row() != null ? change.row() : change.key());
+            if (change.left() != 0) {
+                out.fixed64(change.left());
+            }
+            if (change.came() != 0) {
+                out.fixed64(change.came());
+            }
+        });
     }
 
     List<Step.Change> readChanges(Decoder in) {
         return in.list(() -> {
             Table table = plan.rels.get(in.integer()).table;
-            boolean exists = in.flag();
+            int has = in.octet();
             List<Value> values = in.values();
-            return exists
+            long left = (has & LEFT) != 0 ? in.fixed64() : 0;
+            long came = (has & CAME) != 0 ? in.fixed64() : 0;
+            return (has & ROW) != 0
                     ? new Step.Change(
-                            table, table.key().stream().map(values::get).toList(), values)
-                    : new Step.Change(table, values, null);
+                            table, table.key().stream().map(values::get).toList(), values, left, came)
+                    : new Step.Change(table, values, null, left, came);
         });
     }
 }

@@ -319,10 +319,10 @@ public final class Visibility implements Rows.Hiding, World {
         if (!row.isShownKnown) {
             Image image =
                     row.rel.isBindings() || state(row).live(row.rel) == null ? null : tables().row(row.rel, row.key);
-            row.shown = image == null || !image.parts().getFirst().key().equals(row.key) ? null : image.values();
+            row.shown = image == null || !image.parts().getFirst().key().equals(row.key) ? null : image;
             row.isShownKnown = true;
         }
-        return row.shown;
+        return row.shown == null ? null : row.shown.values();
     }
 
     /** After something that the row's view depends on was hidden or uncovered. */

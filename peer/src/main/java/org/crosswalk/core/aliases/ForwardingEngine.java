@@ -64,7 +64,9 @@ abstract class ForwardingEngine implements Engine {
     }
 
     List<Step.Change> shownChanges(List<Step.Change> changes) {
-        return changes.stream().map(this::shown).toList();
+        return changes.stream()
+                .map(change -> shown(change).withBirths(change.left(), change.came()))
+                .toList();
     }
 
     Receipt shownReceipt(Receipt of) {

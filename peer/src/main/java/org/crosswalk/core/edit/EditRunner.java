@@ -301,6 +301,11 @@ public final class EditRunner {
         int[] columns = reference.child().columns();
         List<Value> spelled = pick(child.spelled, columns);
         List<Value> old = pick(child.values, columns);
+        // Another database has run its own actions on the children that it knows, and their effects are among the
+        // edits.
+        if (child.isRecognised && spelled.stream().allMatch(Value::isReal)) {
+            return;
+        }
         boolean isFill = !parent.hasTyped(reference.parent().columns()) || spelled.equals(old);
         boolean hasOwnId = child.base != null
                 && parent.hasTyped(reference.parent().columns())

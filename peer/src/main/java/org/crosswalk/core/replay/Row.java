@@ -2,6 +2,7 @@ package org.crosswalk.core.replay;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -51,7 +52,7 @@ public final class Row {
     /** For admission: what readers see of it if that is known. */
     public @Nullable State shownState;
 
-    public Value @Nullable [] shown;
+    public @Nullable Image shown;
     public boolean isShownKnown;
 
     /** As of when it was last read or written. */

@@ -183,7 +183,15 @@ public final class PeerClient {
 
     /** The stream of server-sent events. Every step after this returns is in it. */
     public InputStream changes(@Nullable String lastEventId) throws IOException {
-        HttpRequest.Builder request = request("/v1/changes");
+        return changes(request("/v1/changes"), lastEventId);
+    }
+
+    /** The same, with the rows that leave their keys and come to others. */
+    public InputStream changesWithBirths(String lastEventId) throws IOException {
+        return changes(request("/v1/changes?births=true"), lastEventId);
+    }
+
+    private InputStream changes(HttpRequest.Builder request, @Nullable String lastEventId) throws IOException {
         return respond(lastEventId == null ? request : request.header("Last-Event-ID", lastEventId))
                 .body();
     }

@@ -26,10 +26,12 @@ final class ChangeFilter {
 
     private final Set<String> tables;
     private final @Nullable Rights rights;
+    private final boolean tellsBirths;
     private final Map<String, Set<List<Value>>> seenKeys = new HashMap<>();
 
-    ChangeFilter(Set<String> tables, @Nullable Rights rights) {
+    ChangeFilter(Set<String> tables, @Nullable Rights rights, boolean tellsBirths) {
         this.tables = tables;
+        this.tellsBirths = tellsBirths;
         this.rights = rights;
     }
 
@@ -76,7 +78,7 @@ final class ChangeFilter {
     /** A wanted change as it is sent. It is called once for each, in their order. */
     Step.Change send(Step.Change change) {
         if (rights == null) {
-            return change;
+            return tellsBirths ? change : change.withBirths(0, 0);
         }
         TableRights ofTable = rights.of(change.table());
         List<Value> row = ofTable.shown(change.row());

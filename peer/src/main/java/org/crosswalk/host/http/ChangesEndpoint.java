@@ -24,7 +24,7 @@ record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) i
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        request.allowParameters("table");
+        request.allowParameters("table", "births");
         String names = request.parameter("table");
         Set<String> tables = names == null
                 ? peer.tables().keySet()
@@ -44,7 +44,7 @@ record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) i
                             Map.of("Last-Event-ID", ChangeStream.eventId(instance, last)),
                             Reply.Stream::end));
         }
-        ChangeFilter filter = new ChangeFilter(tables, request.rights());
+        ChangeFilter filter = new ChangeFilter(tables, request.rights(), "true".equals(request.parameter("births")));
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
             long now = instance.steps().last();

@@ -38,6 +38,12 @@ final class ReportsInJson {
         out.writeStartObject();
         tableAndKey(out, change.table(), change.key());
         row(out, change.table(), change.row());
+        if (change.left() != 0) {
+            out.writeStringField("left", Long.toHexString(change.left()));
+        }
+        if (change.came() != 0) {
+            out.writeStringField("came", Long.toHexString(change.came()));
+        }
         out.writeEndObject();
     }
 

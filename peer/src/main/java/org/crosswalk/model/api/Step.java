@@ -12,11 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param changesInParts if it is not 0, the step is too large for the heap: its lists are empty, and it is read {@link Part} by part
  */
 public record Step(long number, List<String> transactions, List<Change> changes, long changesInParts) {
-    /** {@code row} has every column, or is null for a removed row. */
+    /**
+     * A key is not a row: rows change their keys, and a key may pass to another row. A row that goes from one key to another leaves and
+     * comes with the same birth, which only rows that were made from one insert have in common.
+     *
+     * @param row has every column, or is null for a removed row
+     * @param left a hash of the birth of the row that has left this key, or 0
+     * @param came the same of the row that has come to it
+     */
     public record Change(
-            Table table, List<Value> key, @Nullable List<Value> row) {
+            Table table, List<Value> key, @Nullable List<Value> row, long left, long came) {
         public Change {
             row = table.widen(row);
+        }
+
+        public Change(Table table, List<Value> key, @Nullable List<Value> row) {
+            this(table, key, row, 0, 0);
+        }
+
+        public Change withBirths(long otherLeft, long otherCame) {
+            return new Change(table, key, row, otherLeft, otherCame);
         }
 
         public int weight() {

@@ -17,6 +17,7 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Preview;
 import org.crosswalk.core.admission.StepParts;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LargeStep {
     /** What an address has in the draft, and what it would show. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Outlook(StepParts.@Nullable Entry drafted, Value @Nullable [] row) {}
+    private record Outlook(
+            StepParts.@Nullable Entry drafted, @Nullable Image row) {}
 
     /** An item with more events is looked at once for all the writes that are added together. */
     private static final int FEW_EVENTS = 16;
@@ -184,7 +185,7 @@ final class LargeStep {
         visibility.with(preview, () -> {
             trial.refresh();
             trial.observer.shown();
-            Map<RowAddress, Value[]> known = byAddress(TrialRow::now);
+            Map<RowAddress, Image> known = byAddress(TrialRow::imageNow);
             List<TrialRow> toCheck = new ArrayList<>(trial.rows());
             for (TrialRow item : trial.rows()) {
                 item.isUntested = checksAll;
@@ -201,7 +202,7 @@ final class LargeStep {
             checks.allFaults(toCheck).forEach(fault -> faulty.add(fault.row().id));
             checks.noteCollisions(prepared);
         });
-        Map<RowAddress, Value[]> known = byAddress(item -> item.before);
+        Map<RowAddress, Image> known = byAddress(item -> item.imageBefore);
         outlooks.forEach(
                 (address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
         checks.conclude(pieces, prepared);
@@ -218,18 +219,18 @@ final class LargeStep {
         }
     }
 
-    private Map<RowAddress, Value[]> byAddress(Function<TrialRow, Value @Nullable []> shown) {
-        Map<RowAddress, Value[]> known = new HashMap<>();
+    private Map<RowAddress, Image> byAddress(Function<TrialRow, @Nullable Image> shown) {
+        Map<RowAddress, Image> known = new HashMap<>();
         for (TrialRow item : trial.rows()) {
-            if (shown.apply(item) instanceof Value[] row) {
-                known.put(RowAddress.of(item.row.rel, row), row);
+            if (shown.apply(item) instanceof Image row) {
+                known.put(RowAddress.of(item.row.rel, row.values()), row);
             }
         }
         return known;
     }
 
-    private Value @Nullable [] rowAt(RowAddress address, Map<RowAddress, Value[]> known) {
-        return known.get(address) instanceof Value[] row ? row : address.find(visibility);
+    private @Nullable Image rowAt(RowAddress address, Map<RowAddress, Image> known) {
+        return known.get(address) instanceof Image row ? row : address.find(visibility);
     }
 
     /** All under which the item shows, would show, or has been seen to do either. */

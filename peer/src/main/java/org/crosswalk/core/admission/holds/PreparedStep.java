@@ -7,11 +7,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.StepParts;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Tau;
-import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A step that has been worked out under the present holds, and found to have no fault. Taking it reads next to no row. */
@@ -55,39 +56,41 @@ final class PreparedStep {
     }
 
     /** In place of what the draft has there, the step takes an address from one row to another. Null is no row. */
-    void set(
-            RowAddress address,
-            StepParts.@Nullable Entry drafted,
-            Value @Nullable [] before,
-            Value @Nullable [] after) {
-        replace(address, drafted, hash(before), StepMaker.placeholders(after) - StepMaker.placeholders(before), after);
+    void set(RowAddress address, StepParts.@Nullable Entry drafted, @Nullable Image before, @Nullable Image after) {
+        int more = StepMaker.placeholders(after) - StepMaker.placeholders(before);
+        long hashBefore = hash(before);
+        boolean isChange = hash(after) != hashBefore || RowAddress.isPassedOn(before, after);
+        replace(address, drafted, new StepParts.Entry(address.change(before, after), hashBefore, more), isChange);
     }
 
     /** The same after what the draft has there. */
-    void append(RowAddress address, Value @Nullable [] before, Value @Nullable [] after) {
+    void append(RowAddress address, @Nullable Image before, @Nullable Image after) {
         if (draft.get(address.rel(), address.key()) instanceof StepParts.Entry drafted) {
             int more = drafted.morePlaceholders() + StepMaker.placeholders(after) - StepMaker.placeholders(before);
-            replace(address, drafted, drafted.hashBefore(), more, after);
+            Step.Change first = drafted.change();
+            Step.Change second = address.change(before, after);
+            long left = first.left() != 0 || first.came() != 0 ? first.left() : second.left();
+            long came = second.left() != 0 || second.came() != 0 ? second.came() : first.came();
+            boolean isChange = hash(after) != drafted.hashBefore() || left != came;
+            replace(
+                    address,
+                    drafted,
+                    new StepParts.Entry(second.withBirths(left, came), drafted.hashBefore(), more),
+                    isChange);
         } else {
             set(address, null, before, after);
         }
     }
 
     private void replace(
-            RowAddress address,
-            StepParts.@Nullable Entry drafted,
-            long hashBefore,
-            int more,
-            Value @Nullable [] after) {
-        StepParts.Entry entry =
-                hash(after) == hashBefore ? null : new StepParts.Entry(address.changeTo(after), hashBefore, more);
-        draft.replace(address.rel(), address.key(), drafted, entry);
-        morePlaceholders += more - (drafted == null ? 0 : drafted.morePlaceholders());
+            RowAddress address, StepParts.@Nullable Entry drafted, StepParts.Entry entry, boolean isChange) {
+        draft.replace(address.rel(), address.key(), drafted, isChange ? entry : null);
+        morePlaceholders += entry.morePlaceholders() - (drafted == null ? 0 : drafted.morePlaceholders());
     }
 
-    private static long hash(Value @Nullable [] row) {
+    private static long hash(@Nullable Image row) {
         return row == null
                 ? 0
-                : Rel.hash(new Encoder().tuple(Arrays.asList(row)).toBytes());
+                : Rel.hash(new Encoder().tuple(Arrays.asList(row.values())).toBytes());
     }
 }

@@ -3,9 +3,11 @@ package org.crosswalk.core.admission.holds;
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.model.api.Step;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +19,61 @@ record RowAddress(Rel rel, List<Value> key) {
         return new RowAddress(rel, List.of(key));
     }
 
-    /** Null removes the row. */
-    Step.Change changeTo(Value @Nullable [] row) {
-        return new Step.Change(rel.table, key, row == null ? null : List.of(row));
+    /** Null is no row. */
+    Step.Change change(@Nullable Image before, @Nullable Image after) {
+        boolean stays = isOneRow(before, after);
+        return new Step.Change(
+                rel.table,
+                key,
+                after == null ? null : List.of(after.values()),
+                stays ? 0 : birth(before),
+                stays ? 0 : birth(after));
+    }
+
+    /** Whether a row has moved into or out of the place of another, which readers are told even if the two have the same values. */
+    static boolean isPassedOn(@Nullable Image before, @Nullable Image after) {
+        return before != null
+                && after != null
+                && (before.support().is(Claim.MOVED) || after.support().is(Claim.MOVED))
+                && !isOneRow(before, after);
+    }
+
+    private static boolean isOneRow(@Nullable Image before, @Nullable Image after) {
+        return before != null
+                && after != null
+                && (before.life().birth().equals(after.life().birth())
+                        || after.parts().stream()
+                                .anyMatch(part -> before.parts().stream()
+                                        .anyMatch(old -> old.life().isLive()
+                                                && (part.life()
+                                                                .births()
+                                                                .has(old.life().birth())
+                                                        || old.life()
+                                                                .births()
+                                                                .has(part.life().birth())))));
+    }
+
+    /** Never 0 for a row. */
+    private static long birth(@Nullable Image row) {
+        if (row == null) {
+            return 0;
+        }
+        Tau oldest = Tau.NEVER;
+        for (Image.Piece part : row.parts()) {
+            oldest = part.life().isLive() ? Tau.min(oldest, part.life().birth()) : oldest;
+        }
+        return oldest.hash() | 1;
+    }
+
+    static Value @Nullable [] values(@Nullable Image row) {
+        return row == null ? null : row.values();
     }
 
     /** The row that shows here, or null. */
-    Value @Nullable [] find(Visibility visibility) {
+    @Nullable
+    Image find(Visibility visibility) {
         return visibility.tables().row(rel, key) instanceof Image image && equals(of(rel, image.values()))
-                ? image.values()
+                ? image
                 : null;
     }
 }

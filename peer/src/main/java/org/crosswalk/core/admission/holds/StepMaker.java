@@ -16,6 +16,7 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Step;
@@ -45,7 +46,7 @@ final class StepMaker {
         SortedSet<Tau> named = names(writes, lifted, trial::hasChanged);
         List<Step.Change> changes = new ArrayList<>();
         forEachChange(trial, (address, before, after) -> {
-            changes.add(address.changeTo(after));
+            changes.add(address.change(before, after));
             meta.placeholders += placeholders(after) - placeholders(before);
         });
         if (isStep(named, changes.size())) {
@@ -108,27 +109,33 @@ final class StepMaker {
     }
 
     interface ChangeVisitor {
-        void visit(RowAddress address, Value @Nullable [] before, Value @Nullable [] after);
+        void visit(RowAddress address, @Nullable Image before, @Nullable Image after);
     }
 
     static void forEachChange(Trial trial, ChangeVisitor visitor) {
-        Map<RowAddress, Value @Nullable []> before = new HashMap<>();
-        Map<RowAddress, Value @Nullable []> after = new LinkedHashMap<>();
+        Map<RowAddress, Image> before = new HashMap<>();
+        Map<RowAddress, @Nullable Image> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
-            if (item.isChanged() && item.before instanceof Value[] values) {
-                RowAddress address = RowAddress.of(item.row.rel, values);
-                before.put(address, values);
+            boolean isChanged = item.isChanged() || RowAddress.isPassedOn(item.imageBefore, item.imageNow());
+            if (isChanged && item.imageBefore instanceof Image row) {
+                RowAddress address = RowAddress.of(item.row.rel, row.values());
+                before.put(address, row);
                 after.putIfAbsent(address, null);
             }
-            if (item.isChanged() && item.now() instanceof Value[] values) {
-                after.put(RowAddress.of(item.row.rel, values), values);
+            if (isChanged && item.imageNow() instanceof Image row) {
+                after.put(RowAddress.of(item.row.rel, row.values()), row);
             }
         }
         after.forEach((address, now) -> {
-            if (!Arrays.equals(before.get(address), now)) {
-                visitor.visit(address, before.get(address), now);
+            Image old = before.get(address);
+            if (!Arrays.equals(RowAddress.values(old), RowAddress.values(now)) || RowAddress.isPassedOn(old, now)) {
+                visitor.visit(address, old, now);
             }
         });
+    }
+
+    static int placeholders(@Nullable Image row) {
+        return placeholders(RowAddress.values(row));
     }
 
     static int placeholders(Value @Nullable [] row) {

@@ -3,6 +3,7 @@ package org.crosswalk.core.admission.holds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -13,6 +14,10 @@ final class TrialRow {
     final Row row;
     final Value @Nullable [] before;
 
+    /** The rows that have the values before, and now. */
+    final @Nullable Image imageBefore;
+
+    private @Nullable Image imageNow;
     private Value @Nullable [] previous;
     private Value @Nullable [] now;
     private List<Value @Nullable []> between = List.of();
@@ -37,6 +42,13 @@ final class TrialRow {
         this.row = row;
         this.before = before;
         now = before;
+        imageBefore = before == null ? null : row.shown;
+        imageNow = imageBefore;
+    }
+
+    @Nullable
+    Image imageNow() {
+        return imageNow;
     }
 
     Value @Nullable [] now() {
@@ -55,6 +67,7 @@ final class TrialRow {
 
     void see(Value @Nullable [] values) {
         previous = now;
+        imageNow = values == null ? null : row.shown;
         if (Arrays.equals(now, values)) {
             return;
         }
