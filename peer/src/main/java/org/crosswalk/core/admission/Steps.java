@@ -3,8 +3,10 @@ package org.crosswalk.core.admission;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import org.crosswalk.core.meaning.Plan;
@@ -13,6 +15,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +101,21 @@ public final class Steps {
             weight += steps.getLast().weight();
         }
         return Optional.of(steps);
+    }
+
+    /** Whether a row may have left or come to one of these keys since a step. */
+    public boolean mayHaveMoved(List<Edit.Expect> expects, long since) {
+        if (since < meta.forgottenSteps || since > meta.lastStep || inParts.higherKey(since) != null) {
+            return true;
+        }
+        Set<List<Object>> keys = new HashSet<>();
+        for (long at = since + 1; at <= meta.lastStep; at++) {
+            read(at).changes().stream()
+                    .filter(change -> change.left() != 0 || change.came() != 0)
+                    .forEach(change -> keys.add(List.of(change.table().name(), change.key())));
+        }
+        return expects.stream()
+                .anyMatch(expect -> keys.contains(List.of(expect.table().name(), expect.key())));
     }
 
     private Step read(long number) {

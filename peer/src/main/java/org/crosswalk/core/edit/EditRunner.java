@@ -297,15 +297,17 @@ public final class EditRunner {
     /** SQL's ON DELETE and ON UPDATE. A child that refers only by a placeholder follows by itself. */
     private void act(Draft parent, Reference reference, Draft child) {
         Table.ForeignKey declared = reference.declared();
-        Table.Action action = parent.isDeleted ? declared.onDelete() : declared.onUpdate();
+        // Another database has run its own actions on the children that it knows. It says where one has not followed
+        // its parent.
+        if (child.isRecognised && child.seen != null && child.seen.keySet().containsAll(declared.columns())) {
+            return;
+        }
+        Table.Action onUpdate = child.isRecognised && parent.isRecognised ? Table.Action.CASCADE : declared.onUpdate();
+        Table.Action action = parent.isDeleted ? declared.onDelete() : onUpdate;
         int[] columns = reference.child().columns();
         List<Value> spelled = pick(child.spelled, columns);
         List<Value> old = pick(child.values, columns);
-        // Another database has run its own actions on the children that it knows, and their effects are among the
-        // edits.
-        if (child.isRecognised && spelled.stream().allMatch(Value::isReal)) {
-            return;
-        }
+
         boolean isFill = !parent.hasTyped(reference.parent().columns()) || spelled.equals(old);
         boolean hasOwnId = child.base != null
                 && parent.hasTyped(reference.parent().columns())

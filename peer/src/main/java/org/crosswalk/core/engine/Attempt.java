@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.waiting.Arrival;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs an own transaction up to where only its constraints could still refuse it, on the peer's rows or on a branch of them. */
 final class Attempt {
     private final Plan plan;
+    private final Steps steps;
     private final Tau stamp;
     private final Replay replay;
     private final Editor editor;
@@ -40,6 +42,7 @@ final class Attempt {
 
     Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
         plan = core.plan;
+        steps = core.steps;
         this.stamp = stamp;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
@@ -56,6 +59,10 @@ final class Attempt {
         Intake intake = Intake.of(submission.id(), submission.edits(), seen, seen, ids, replay.rows.batch);
         if (!(intake instanceof Intake.Accepted accepted)) {
             return ((Intake.Refused) intake).refusal();
+        }
+        if (accepted.terms().keysAsOf() instanceof Long step && steps.mayHaveMoved(accepted.expects(), step)) {
+            return new Outcome.Refused(
+                    Outcome.Refused.ROWS_MOVED, "a row may have left or come to one of these keys since step " + step);
         }
         List<Change> changes;
         try {

@@ -172,6 +172,9 @@ public record RemoteTables(
         if (terms.more() instanceof Boolean more) {
             out.writeBooleanField("more", more);
         }
+        if (terms.keysAsOf() instanceof Long step) {
+            out.writeNumberField("keys_as_of", step);
+        }
         if (reason != null) {
             out.writeStringField("reason", reason);
         }

@@ -37,6 +37,7 @@ record CommitBody(
         String reason = "";
         boolean orHold = false;
         Boolean more = null;
+        Long keysAsOf = null;
         List<Edit> edits = new ArrayList<>();
         AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
         try (JsonParser in = Json.FACTORY.createParser(body)) {
@@ -50,10 +51,11 @@ record CommitBody(
                     case "reason" -> reason = in.hasToken(JsonToken.VALUE_NULL) ? "" : EditReader.text(in, "reason");
                     case "or_hold" -> orHold = EditReader.flag(in, field);
                     case "more" -> more = EditReader.flag(in, field);
+                    case "keys_as_of" -> keysAsOf = in.getLongValue();
                     case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
                     default ->
                         throw new MalformedException("unknown field '" + field
-                                + "'; the fields are 'id', 'reason', 'or_hold', 'more' and 'edits'");
+                                + "'; the fields are 'id', 'reason', 'or_hold', 'more', 'keys_as_of' and 'edits'");
                 }
             }
             if (in.nextToken() != null) {
@@ -66,8 +68,8 @@ record CommitBody(
         if (reason.codePointCount(0, reason.length()) > MAX_REASON_CHARS) {
             throw new MalformedException("'reason' may have up to " + MAX_REASON_CHARS + " characters");
         }
-        if (orHold || more != null) {
-            edits.add(new Edit.Terms(orHold, more));
+        if (orHold || more != null || keysAsOf != null) {
+            edits.add(new Edit.Terms(orHold, more, keysAsOf));
         }
         if (!reason.isBlank()) {
             edits.add(new Edit.Reason(reason));
@@ -79,7 +81,7 @@ record CommitBody(
     CommitBody by(Rights rights) {
         for (Edit edit : edits) {
             if (edit instanceof Edit.Terms || (edit instanceof Edit.Expect expect && expect.recognisedBy() != null)) {
-                throw new ForbiddenException("give 'or_hold', 'more' or 'recognised_by'");
+                throw new ForbiddenException("give 'or_hold', 'more', 'keys_as_of' or 'recognised_by'");
             }
             if (edit instanceof Edit.Expect expect) {
                 rights.requireReadable(

@@ -18,6 +18,7 @@ public sealed interface Outcome {
     record Refused(String code, String message, List<Integer> edits) implements Outcome {
         public static final String TOO_LARGE = "too_large";
         public static final String ROWS_GONE = "rows_gone";
+        public static final String ROWS_MOVED = "rows_moved";
 
         public Refused(String code, String message) {
             this(code, message, List.of());

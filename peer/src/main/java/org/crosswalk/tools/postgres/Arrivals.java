@@ -4,57 +4,47 @@ import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
-import org.jspecify.annotations.Nullable;
+import org.crosswalk.model.value.Value;
 
-/** Finds what PostgreSQL lacks of the peer's tables: from the stream of changes, or else by comparing all rows. */
-final class Arrivals implements AutoCloseable {
-    private static final int REFUSED_FILLS = 10;
-    private static final int TRIES_WHILE_OTHERS_WAIT = 5;
+/** Finds what PostgreSQL lacks of the peer's tables in the stream of changes, and has it written. */
+final class Arrivals {
+    private static final int ROUNDS_OF_FILLS = 10;
 
-    private final Database database;
     private final Session session;
     private final Installation installation;
     private final Outbox outbox;
-    private final PeerWriter sent;
+    private final PeerFeed feed;
+    private final Lanes lanes;
     private final RowWriter writer;
-    private final RefusedTransactions holds;
-    private final Reporter reporter;
     private final RemoteTables remote;
     private final Placeholders placeholders;
-    private final PendingSteps pending;
-    private @Nullable PeerChanges stream;
 
-    Arrivals(Database database, Outbox outbox, PeerWriter sent, RowWriter writer, Reporter reporter)
-            throws SQLException, IOException {
-        this.database = database;
+    /** What either side has yet to take, beside the outbox. The held arrivals come before those in the inbox. */
+    record Lanes(RefusedTransactions heldCommits, RefusedTransactions heldArrivals, Inbox inbox) {}
+
+    Arrivals(Outbox outbox, PeerFeed feed, Lanes lanes, PeerWriter toPeer, RowWriter writer) {
         this.outbox = outbox;
-        this.sent = sent;
+        this.feed = feed;
+        this.lanes = lanes;
         this.writer = writer;
-        this.reporter = reporter;
         session = outbox.session();
         installation = outbox.installation();
-        pending = new PendingSteps(2 * PeerChanges.mostRows(installation));
-        remote = sent.remote();
-        holds = new RefusedTransactions(session, installation, "PostgreSQL", reporter);
-        placeholders = new Placeholders(session, sent);
+        remote = toPeer.remote();
+        placeholders = new Placeholders(session, installation, toPeer);
     }
 
     /** Opens the stream where the last arrival has left it, if the peer still has that place. */
     void resume() throws SQLException, IOException, InterruptedException {
         for (String place : session.texts("SELECT event FROM crosswalk.state")) {
             try {
-                stream = new PeerChanges(remote.client(), installation, place);
-                for (Outbox.Batch batch : outbox.sentInThisRound()) {
-                    outbox.commits(batch.id()).forEach(sent::noteSent);
-                }
+                feed.open(place);
             } catch (ApiException e) {
                 if (e.status() != 410) {
                     throw e;
@@ -62,20 +52,32 @@ final class Arrivals implements AutoCloseable {
                 if (!PeerChanges.isAfter(remote.client().lastEventId(), place)) {
                     new PeerLosses(remote.client()).requireNeighbour();
                 }
+                return;
+            }
+            for (Outbox.Batch batch : outbox.sentInThisRound()) {
+                feed.noteSent(
+                        batch.transaction(),
+                        Changes.inTurn(outbox.commits(batch.id())).map(change -> change.isFill() ? null : change));
             }
         }
     }
 
-    void requireUnbroken() throws IOException {
-        if (stream != null) {
-            stream.requireUnbroken();
-        }
-    }
-
     /** Each commit in the base must have been sent or held. Tells whether PostgreSQL has all now. */
-    boolean write() throws SQLException, IOException, InterruptedException {
+    boolean write(Database database, Reporter reporter) throws SQLException, IOException, InterruptedException {
         try {
-            follow(stream != null ? stream : compareAll());
+            settle(List.copyOf(lanes.inbox.waiting().keySet()));
+            if (writer.hasTakenCommits()) {
+                return false;
+            }
+            if (feed.isOpen()) {
+                follow();
+            } else {
+                compareAll(database, reporter);
+            }
+            if (lanes.heldArrivals.isDue()) {
+                placeholders.fill(lanes.heldArrivals.all().list());
+                lanes.heldArrivals.retry(writer);
+            }
             return true;
         } catch (RowWriter.BusyException _) {
             session.commit();
@@ -83,91 +85,121 @@ final class Arrivals implements AutoCloseable {
         }
     }
 
-    private void follow(PeerChanges changes) throws SQLException, IOException, InterruptedException {
-        Map<RowKey, Boolean> sentKeys = sent.takeSentKeys();
-        if (sentKeys == null) {
-            throw new PeerChanges.GapException();
+    private void follow() throws SQLException, IOException, InterruptedException {
+        feed.read();
+        askForUnmentionedRows();
+        fillIds();
+        if (feed.pending().isEmpty()) {
+            return;
         }
-        pending.add(changes.read());
-        List<RowKey> keys = sentKeys.keySet().stream()
-                .filter(key -> !pending.has(key) && key.isReal())
-                .toList();
-        if (!keys.isEmpty()) {
-            var found = new PeerRows(remote).find(keys);
-            for (RowKey key : keys) {
-                pending.add(new RowChange(installation.table(key.table()), key, null, found.get(key)));
+        List<StepSorter.Arrival> steps =
+                feed.pending().changes(knownRows(feed.pending().keys()));
+        List<Changes> changes = Lists.transform(steps, StepSorter.Arrival::changes);
+        keepEntriesOfThePeer(steps);
+        if (!settleAtOnce(changes)) {
+            for (Changes step : changes) {
+                lanes.inbox.add(step);
             }
-            pending.add(changes.read());
         }
-        fillIds(changes);
-        if (!pending.isEmpty()) {
-            var base = session.findInBases(installation, Collections2.transform(pending.latest(), RowChange::key));
-            List<PeerChanges.Step> steps = pending.changes(
-                    key -> holds.changeOf(key) instanceof RowChange held
-                            ? held.appliedTo(base.get(key))
-                            : base.get(key),
-                    key -> sentKeys.getOrDefault(key, false));
-            keepEntriesOfThePeer(steps);
-            settle(Lists.transform(steps, PeerChanges.Step::rows));
-            session.run("UPDATE crosswalk.state SET event = ?, round = round + 1", changes.place());
-            session.commit();
-            pending.clear();
+        endRound();
+        settle(List.copyOf(lanes.inbox.waiting().keySet()));
+    }
+
+    private void endRound() throws SQLException {
+        session.run("UPDATE crosswalk.state SET event = ?, round = round + 1", feed.pass());
+        session.commit();
+    }
+
+    /** An answer counts only if no step has mentioned its key by the time that it comes. */
+    private void askForUnmentionedRows() throws IOException, InterruptedException {
+        List<RowKey> keys = feed.pending().unmentionedKeys();
+        if (!keys.isEmpty()) {
+            var found = new PeerRows(remote).find(Collections2.filter(keys, RowKey::isReal));
+            feed.read();
+            feed.pending()
+                    .add(List.of(new PeerChanges.Step(
+                            List.of(),
+                            feed.pending().unmentionedKeys().stream()
+                                    .map(key -> new PeerChanges.Row(
+                                            installation.table(key.table()), key, found.get(key), null, null))
+                                    .toList())));
         }
-        if (holds.isDue()) {
-            holds.retry(writer);
-        }
+    }
+
+    /** The rows under these keys as PostgreSQL would have them if neither side held anything back. */
+    private Map<RowKey, List<Value>> knownRows(Set<RowKey> keys) throws SQLException {
+        RowSource base = some -> session.findInBases(installation, some);
+        return base.after(lanes.heldCommits.all().map(RowChange::reversed))
+                .after(lanes.heldArrivals.all())
+                .find(keys);
     }
 
     /** What other clients have entered at the peer is in PostgreSQL from now on, and so it outlasts the peer's disk too. */
-    private void keepEntriesOfThePeer(List<PeerChanges.Step> steps) throws SQLException, IOException {
+    private void keepEntriesOfThePeer(List<StepSorter.Arrival> steps) throws SQLException, IOException {
         Set<String> known = steps.isEmpty() ? Set.of() : Set.copyOf(outbox.transactionsOfThisRound());
-        String origin = remote.peer().name() + ":";
-        List<RowChange> entered = new ArrayList<>();
-        String last = null;
-        for (PeerChanges.Step step : steps) {
-            List<String> names = step.transactions();
-            if (!names.isEmpty() && names.stream().allMatch(name -> name.startsWith(origin) && !known.contains(name))) {
-                entered.addAll(step.rows());
-                last = names.getLast();
+        PeerRows peer = new PeerRows(remote);
+        List<StepSorter.Arrival> entered = steps.stream()
+                .filter(step -> !step.transactions().isEmpty()
+                        && step.transactions().stream().allMatch(name -> peer.isOwn(name) && !known.contains(name)))
+                .toList();
+        if (!entered.isEmpty()
+                && new PeerLosses(remote.client())
+                        .isKnown(entered.getLast().transactions().getLast())) {
+            for (StepSorter.Arrival step : entered) {
+                outbox.markSent(
+                        UUID.randomUUID(), step.changes(), step.transactions().getLast());
             }
-        }
-        if (last != null && new PeerLosses(remote.client()).isKnown(last)) {
-            outbox.markSent(UUID.randomUUID(), RowChange.net(entered).values(), last);
         }
     }
 
-    /** As one transaction if that can be done, and otherwise in halves. */
-    private void settle(List<List<RowChange>> steps) throws SQLException, IOException {
-        boolean isSettled = false;
+    private boolean settleAtOnce(List<Changes> steps) throws SQLException, IOException, InterruptedException {
         try {
-            isSettled = steps.isEmpty() || holds.settle(UUID.randomUUID(), steps, writer);
-        } catch (RowWriter.BusyException e) {
-            if (steps.size() == 1) {
-                throw e;
-            }
-        }
-        session.commit();
-        if (!isSettled) {
-            settle(steps.subList(0, steps.size() / 2));
-            settle(steps.subList(steps.size() / 2, steps.size()));
+            return steps.isEmpty() || lanes.heldArrivals.settle(UUID.randomUUID(), steps, writer);
+        } catch (RowWriter.BusyException _) {
+            return false;
         }
     }
 
-    private void fillIds(PeerChanges changes) throws SQLException, IOException, InterruptedException {
-        int refusals = 0;
-        while (pending.latest().stream().anyMatch(row -> Placeholders.fillable(row) >= 0)) {
-            Optional<String> refusal = placeholders.fill(pending.latest());
-            if (refusal.isPresent() && ++refusals == REFUSED_FILLS) {
-                throw new IOException("the peer refuses ids from PostgreSQL: " + refusal.get());
+    /** Writes these steps of the inbox as one transaction if that can be done, and otherwise in halves. */
+    private void settle(List<UUID> ids) throws SQLException, IOException, InterruptedException {
+        if (ids.isEmpty()) {
+            return;
+        }
+        if (settleAtOnce(ids.stream()
+                .map(id -> Objects.requireNonNull(lanes.inbox.waiting().get(id)))
+                .toList())) {
+            lanes.inbox.remove(ids);
+            session.commit();
+        } else if (ids.size() == 1) {
+            throw new RowWriter.BusyException();
+        } else {
+            session.commit();
+            settle(ids.subList(0, ids.size() / 2));
+            settle(ids.subList(ids.size() / 2, ids.size()));
+        }
+    }
+
+    private void fillIds() throws SQLException, IOException, InterruptedException {
+        for (int round = 0; round < ROUNDS_OF_FILLS; round++) {
+            List<RowChange> lacking = feed.pending().latest().stream()
+                    .filter(row ->
+                            !Placeholders.lackingIds(row.shared(), row.values()).isEmpty())
+                    .map(row -> new RowChange(row.shared(), null, row.values()))
+                    .filter(row -> Placeholders.fillable(row) >= 0)
+                    .toList();
+            if (lacking.isEmpty()) {
+                return;
             }
-            pending.add(changes.read());
+            placeholders.fill(lacking);
+            feed.read();
         }
     }
 
     /** The tables are copied one after another, and the steps since the start make one state of them. */
-    private PeerChanges compareAll() throws SQLException, IOException, InterruptedException {
+    private void compareAll(Database database, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
         session.run("UPDATE crosswalk.state SET event = NULL");
-        holds.clear();
+        lanes.heldArrivals.clear();
         session.commit();
         PeerRows rows = new PeerRows(remote);
         for (SharedTable shared : installation.tables().values()) {
@@ -176,90 +208,17 @@ final class Arrivals implements AutoCloseable {
                 rows.scan(shared, "Giving ids to", reporter, placeholders::fill);
             }
         }
-        var _ = sent.takeSentKeys();
-        PeerChanges changes =
-                new PeerChanges(remote.client(), installation, remote.client().lastEventId());
-        stream = changes;
-        try (Session copy = new Session(database)) {
-            copy.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+        feed.open(remote.client().lastEventId());
+        try (Session other = new Session(database)) {
+            PeerCopy copy = new PeerCopy(other, installation);
             for (SharedTable shared : installation.tables().values()) {
-                copy.run("CREATE TABLE %s (LIKE %s)".formatted(copyOf(shared), shared.base()));
-                rows.scan(shared, "Reading the peer's", reporter, some -> addToCopy(copy, shared, some));
-                copy.run("ANALYZE " + copyOf(shared));
+                rows.scan(shared, "Reading the peer's", reporter, some -> copy.add(shared, some));
             }
-            pending.add(changes.read());
-            fillIds(changes);
-            var byTable = RowChange.byTable(pending.latest());
-            pending.clear();
-            for (List<RowChange> some : byTable) {
-                SharedTable shared = some.getFirst().shared();
-                copy.write(shared, copyOf(shared), Lists.transform(some, row -> row.with(List.of(), null)));
-                addToCopy(copy, shared, some);
-            }
-            // After the first copy the parts share one transaction, since any of the peer's may span them all.
-            boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
-            var _ = new Differences(copy, installation, Arrivals::copyOf, part -> {
-                        settlePatiently(part);
-                        if (isFirst) {
-                            session.commit();
-                        }
-                    })
-                    .read("Writing PostgreSQL", reporter);
-            // A row may have been refused for want of a later part.
-            patiently(() -> holds.retry(writer));
-            session.commit();
+            feed.read();
+            fillIds();
+            copy.update(feed.pending().latest());
+            copy.writeDifferences(session, lanes, writer, reporter);
         }
-        pending.add(List.of(new PeerChanges.Step(List.of(), List.of())));
-        return changes;
-    }
-
-    private void addToCopy(Session copy, SharedTable shared, List<RowChange> rows) throws SQLException, IOException {
-        List<RowChange> inserts = new ArrayList<>();
-        for (RowChange row : rows) {
-            if (Placeholders.lackingIds(shared, row.after()).isEmpty()) {
-                inserts.add(row.with(null, Placeholders.withStandIns(shared, row.after())));
-            } else {
-                pending.add(row);
-            }
-        }
-        copy.write(shared, copyOf(shared), inserts);
-    }
-
-    /** Its rows are parted only to find those that PostgreSQL refuses. */
-    private void settlePatiently(List<RowChange> part) throws SQLException, IOException {
-        patiently(() -> {
-            if (!holds.settle(UUID.randomUUID(), Lists.partition(part, 1), writer)) {
-                settlePatiently(part.subList(0, part.size() / 2));
-                settlePatiently(part.subList(part.size() / 2, part.size()));
-            }
-        });
-    }
-
-    /** Waits for an application's lock, but gives all its own up if an application waits for those. */
-    private void patiently(Session.Work<IOException> work) throws SQLException, IOException {
-        for (int tries = 1; ; tries++) {
-            try {
-                work.run();
-                return;
-            } catch (RowWriter.BusyException e) {
-                if (tries >= TRIES_WHILE_OTHERS_WAIT
-                        && !session.texts(
-                                        "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
-                                .isEmpty()) {
-                    throw new SQLException("an application has locked a row of a large arrival", e.getSQLState(), e);
-                }
-            }
-        }
-    }
-
-    private static String copyOf(SharedTable shared) {
-        return "pg_temp.copy_" + shared.oid();
-    }
-
-    @Override
-    public void close() throws IOException {
-        if (stream != null) {
-            stream.close();
-        }
+        endRound();
     }
 }

@@ -8,13 +8,14 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.api.Status;
-import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Network;
 import org.crosswalk.tools.sheet.Progress;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps a database and a peer equal, in rounds. After any failure it starts again from what PostgreSQL has stored.
  *
@@ -57,44 +58,53 @@ public record Attachment(Database database, Path network, String peer, Progress 
             throw new IOException(database + ": " + e.getMessage(), e);
         }
         progress.note("Detached " + database + ".");
-        PeerWriter.endParts(remote);
+        var _ = PeerWriter.commitNothing(remote, UUID.randomUUID().toString());
         var _ = remote.client().send("DELETE", "/v1/attachment", new byte[0]);
     }
 
     /** It may have changed since the last time. */
     private RemoteTables readFolder() throws IOException {
-        Peer defined = NetworkReader.read(network).peer(peer);
-        return new RemoteTables(defined, PeerClient.of(network, defined));
+        return remote(NetworkReader.read(network));
+    }
+
+    private RemoteTables remote(Network defined) throws IOException {
+        return new RemoteTables(defined.peer(peer), PeerClient.of(network, defined.peer(peer)));
     }
 
     private void connect(Reporter reporter) throws SQLException, IOException, InterruptedException {
-        RemoteTables remote = readFolder();
+        Network defined = NetworkReader.read(network);
+        RemoteTables remote = remote(defined);
         try (Session session = new Session(database);
                 Session marker = new Session(database)) {
             Installation installation = Installation.open(
-                    session, remote.peer(), Files.readString(network.resolve("peers", peer, "schema.sql")), mostRows);
+                    session,
+                    remote.peer(),
+                    defined.mappingsOf(peer),
+                    Files.readString(network.resolve("peers", peer, "schema.sql")),
+                    mostRows);
             if (!reporter.hasStarted()
                     && session.texts("SHOW max_slot_wal_keep_size").contains("-1")) {
                 progress.note(
                         "Set max_slot_wal_keep_size, or PostgreSQL's log grows without end while attach is stopped.");
             }
-            try (Slot slot = new Slot(database, installation)) {
+            try (Slot slot = new Slot(database, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
                 exchange(remote, outbox, new Capture(outbox, marker, slot), reporter);
+            } catch (Shape.ChangedException _) {
+                progress.note("A shared table or one of its rules has changed.");
             } catch (Slot.GapException e) {
-                forget(session, "lsn", e.getMessage());
+                progress.note("The log cannot be followed: " + e.getMessage() + ".");
+                session.rollback();
+                Installation.haveCompared(session);
+                session.commit();
             } catch (PeerChanges.GapException _) {
-                forget(session, "event", "the peer has changed too much");
+                progress.note("All rows will be compared, since the peer has changed too much.");
+                session.rollback();
+                session.run("UPDATE crosswalk.state SET event = NULL");
+                session.commit();
             }
         }
-    }
-
-    private void forget(Session session, String place, @Nullable String cause) throws SQLException {
-        progress.note("All rows will be compared, since " + cause + ".");
-        session.rollback();
-        session.run("UPDATE crosswalk.state SET " + place + " = NULL");
-        session.commit();
     }
 
     private void exchange(RemoteTables remote, Outbox outbox, Capture capture, Reporter reporter)
@@ -105,21 +115,27 @@ public record Attachment(Database database, Path network, String peer, Progress 
         capture.start(reporter);
         capture.takeToSend();
         RefusedTransactions heldCommits = new RefusedTransactions(session, installation, "the peer", reporter);
-        PeerWriter toPeer = new PeerWriter(remote, outbox, heldCommits);
-        Sender sender = new Sender(outbox, toPeer, heldCommits, reporter);
+        Arrivals.Lanes lanes = new Arrivals.Lanes(
+                heldCommits,
+                new RefusedTransactions(session, installation, "PostgreSQL", reporter),
+                new Inbox(session, installation));
         RowWriter toDatabase = new RowWriter(session, installation, capture, heldCommits, remote);
         RateLimiter chores = RateLimiter.create(CHORES_A_SECOND);
-        try (Arrivals arrivals = new Arrivals(database, outbox, toPeer, toDatabase, reporter)) {
+        try (PeerFeed feed = new PeerFeed(remote, installation)) {
+            PeerWriter toPeer = new PeerWriter(remote, outbox, feed, List.of(lanes.heldArrivals(), lanes.inbox()));
+            Arrivals arrivals = new Arrivals(outbox, feed, lanes, toPeer, toDatabase);
             arrivals.resume();
             new PeerLosses(remote.client()).makeGood(outbox);
+            new Sequences(session, installation, remote).catchUp(reporter);
+            Sender sender = new Sender(outbox, toPeer, heldCommits, new OldNews(outbox, remote), reporter);
             for (boolean wasEqual = false; ; ) {
                 Instant start = Instant.now();
                 Stopwatch round = Stopwatch.createStarted();
                 capture.takeToSend();
-                arrivals.requireUnbroken();
+                feed.requireUnbroken();
                 sender.send();
                 reporter.sentUntil(start);
-                if (arrivals.write()) {
+                if (arrivals.write(database, reporter)) {
                     reporter.arrivedUntil(start);
                     if (!wasEqual) {
                         progress.note("Attached: " + database + " and "
@@ -129,8 +145,9 @@ public record Attachment(Database database, Path network, String peer, Progress 
                 }
                 if (chores.tryAcquire()) {
                     installation.requireSameShape(session);
+                    session.commit();
                     Status status = remote.client().status();
-                    arrivals.requireUnbroken();
+                    feed.requireUnbroken();
                     outbox.prune(status.links().isEmpty() ? 0 : status.onOneDisk());
                     reporter.save(session);
                 }

@@ -1,26 +1,22 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.crosswalk.model.value.Value;
-import org.jspecify.annotations.Nullable;
 
-/** Moves the applications' commits into the outbox and the base, and notes in the same transaction how far it has read the log. */
-final class Capture {
-    /** When more commits than this wait, they share transactions at the peer, each of which waits for its disk. */
-    private static final int WAITING_BATCHES = 16;
-
-    private static final int ROWS_A_BATCH = 1_000;
+/**
+ * Moves the applications' commits into the outbox and the base, and notes in the same transaction how far it has read the log. As a lane
+ * it has those that it has taken since the outbox was last sent.
+ */
+final class Capture implements Lane {
     private static final int ROWS_AT_A_TIME = 16_000;
 
     private final Session session;
@@ -28,7 +24,7 @@ final class Capture {
     private final Installation installation;
     private final Slot slot;
     private final Outbox outbox;
-    private final Map<RowKey, RowChange> unsent = new HashMap<>();
+    private final Map<UUID, Changes> unsent = new LinkedHashMap<>();
 
     Capture(Outbox outbox, Session marker, Slot slot) {
         this.session = outbox.session();
@@ -39,29 +35,60 @@ final class Capture {
     }
 
     /** Goes on in the log if that has all commits since the base. Otherwise it takes the differences between the tables and the base. */
-    void start(Reporter reporter) throws SQLException, IOException {
-        List<String> lsn = session.texts("""
-                SELECT lsn FROM crosswalk.state JOIN pg_replication_slots r ON slot_name = slot
-                WHERE wal_status <> 'lost' AND to_jsonb(r) ->> 'invalidation_reason' IS NULL AND shape = ?""", installation.shape());
-        if (!lsn.isEmpty()) {
-            slot.start(Long.parseLong(lsn.getFirst()));
-            return;
+    void start(Reporter reporter) throws SQLException, IOException, InterruptedException {
+        List<String> shape = session.texts("SELECT shape FROM crosswalk.state");
+        List<String> lsn = session.texts("SELECT lsn FROM crosswalk.state");
+        boolean hasLog = !lsn.isEmpty() && slot.resume(Long.parseLong(lsn.getFirst()));
+        if (shape.isEmpty()) {
+            compare(Outbox.Source.FIRST_COPY, reporter);
+        } else if (!hasLog || !shape.contains(installation.shape().rows())) {
+            reporter.note("All rows will be compared, since the log "
+                    + (hasLog ? "does not tell all that has become of them." : "is lost."));
+            compare(hasLog && noteTruncations() ? Outbox.Source.APPLICATIONS : Outbox.Source.LOST_LOG, reporter);
         }
+    }
+
+    /** Tells whether the log can be read, which it cannot if the publication was dropped. */
+    private boolean noteTruncations() throws SQLException {
+        Set<Long> tables;
+        try {
+            tables = slot.truncatedBefore(mark());
+        } catch (SQLException e) {
+            if (!"42704".equals(e.getSQLState())) {
+                throw e;
+            }
+            return false;
+        }
+        session.run("UPDATE crosswalk.state SET truncated = truncated || ?::bigint[]", (Object)
+                tables.toArray(Long[]::new));
+        return true;
+    }
+
+    private void compare(Outbox.Source source, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
         reporter.note("Reading all rows of PostgreSQL, once its open transactions have ended.");
         session.run("UPDATE crosswalk.state SET lsn = NULL");
+        List<String> truncated = session.texts("SELECT unnest(truncated) FROM crosswalk.state");
         session.commit();
         slot.create(session);
-        // A first copy is no commit of anybody's, and other campuses may show it as it comes.
-        boolean isFirst = session.texts("SELECT shape FROM crosswalk.state").isEmpty();
-        int parts = new Differences(session, installation, SharedTable::name, part -> {
-                    session.writeBases(RowChange.net(part).values());
-                    outbox.add(UUID.randomUUID(), Lists.partition(part, 1));
-                })
+        Pairing pairing = new Pairing(
+                session,
+                shared -> shared,
+                shared -> Pairing.inPostgres(shared, truncated.contains(String.valueOf(shared.oid()))));
+        Differences differences = new Differences(session, installation, pairing, part -> {
+            session.writeBases(Changes.inTurn(part).list());
+            outbox.add(UUID.randomUUID(), part, source);
+        });
+        int parts = (source == Outbox.Source.FIRST_COPY ? differences.inSmallParts() : differences)
                 .read("Reading PostgreSQL", reporter);
-        outbox.setInParts(outbox.isInParts() || (parts > 1 && !isFirst));
+        // A first copy is no commit of anybody's, and other campuses may show it as it comes.
+        outbox.setInParts(outbox.isInParts() || (parts > 1 && source != Outbox.Source.FIRST_COPY));
         // A table that has been rewritten or truncated meanwhile has looked empty.
         installation.requireSameShape(session);
-        session.run("UPDATE crosswalk.state SET lsn = ?, shape = ?", slot.readLsn(), installation.shape());
+        session.run(
+                "UPDATE crosswalk.state SET lsn = ?, shape = ?, truncated = '{}'",
+                slot.readLsn(),
+                installation.shape().rows());
         for (SharedTable shared : installation.tables().values()) {
             session.run("ANALYZE " + shared.base());
         }
@@ -72,16 +99,27 @@ final class Capture {
     void takeToSend() throws SQLException {
         unsent.clear();
         take(mark(), true);
+        if (slot.isDueToBeFreed()) {
+            session.run("UPDATE crosswalk.state SET lsn = ?", slot.readLsn());
+            session.commit();
+            slot.free();
+        }
     }
 
-    /** Takes all commits so far in the caller's transaction, and remembers them as {@link #unsent}. */
+    /** Takes all commits so far in the caller's transaction. */
     void takeMore() throws SQLException {
         take(mark(), false);
     }
 
-    @Nullable
-    RowChange unsent(RowKey key) {
-        return unsent.get(key);
+    @Override
+    public Map<UUID, Changes> waiting() {
+        return unsent;
+    }
+
+    @Override
+    public void replace(UUID id, Changes commit) throws SQLException {
+        unsent.put(id, commit);
+        outbox.replace(id, commit);
     }
 
     private String mark() throws SQLException {
@@ -93,81 +131,95 @@ final class Capture {
 
     private void take(String mark, boolean isCommitting) throws SQLException {
         for (boolean isReached = false; !isReached; ) {
-            List<List<Slot.Write>> commits = new ArrayList<>();
+            List<Slot.Commit> commits = new ArrayList<>();
             for (double weight = 0; !isReached && weight < ROWS_AT_A_TIME; weight += slot.weight()) {
-                List<Slot.Write> writes = slot.next(mark);
-                isReached = writes == null;
-                if (writes != null && !writes.isEmpty()) {
-                    commits.add(writes);
+                Slot.Commit commit = slot.next(mark);
+                isReached = commit == null;
+                if (commit != null && !commit.writes().isEmpty()) {
+                    commits.add(commit);
                 }
             }
-            Collection<RowChange> changes = commits.isEmpty() ? List.of() : store(commits);
+            // One of these commits may have done more than the log tells.
+            if (!commits.isEmpty() || !isCommitting) {
+                installation.requireSameShape(session);
+            }
+            Map<UUID, Changes> stored = commits.isEmpty() ? Map.of() : store(commits);
             if (isCommitting) {
                 session.commit();
-                slot.confirm();
             } else {
-                changes.forEach(change -> unsent.merge(change.key(), change, RowChange::then));
+                unsent.putAll(stored);
             }
         }
     }
 
-    private Collection<RowChange> store(List<List<Slot.Write>> logged) throws SQLException {
+    private Map<UUID, Changes> store(List<Slot.Commit> logged) throws SQLException {
         Map<RowKey, List<Value>> rows = session.findInBases(
                 installation,
                 logged.stream()
-                        .flatMap(List::stream)
+                        .flatMap(commit -> commit.writes().stream())
                         .map(Slot.Write::oldKey)
                         .filter(Objects::nonNull)
                         .collect(Collectors.toSet()));
-        List<List<RowChange>> commits = new ArrayList<>();
-        for (List<Slot.Write> writes : logged) {
-            List<RowChange> changes = new ArrayList<>();
-            for (Slot.Write write : writes) {
-                replay(write, rows, changes);
+        Map<UUID, Changes> commits = new LinkedHashMap<>();
+        for (Slot.Commit commit : logged) {
+            Changes changes = replay(commit.writes(), rows);
+            if (!changes.isEmpty()) {
+                commits.put(commit.id(), changes);
+                outbox.add(commit.id(), List.of(changes), Outbox.Source.APPLICATIONS);
             }
-            commits.add(RowChange.net(changes).values().stream()
-                    .filter(change -> !change.isEmpty())
-                    .toList());
         }
-        commits.removeIf(List::isEmpty);
-        Collection<RowChange> net = RowChange.net(Iterables.concat(commits)).values();
-        try {
-            session.writeBases(net);
-        } catch (SQLException e) {
-            throw Session.isRefusal(e) ? new Slot.GapException("the log does not fit the rows: " + e.getMessage()) : e;
-        }
-        int batches = Math.max(
-                1 + net.size() / ROWS_A_BATCH, WAITING_BATCHES - outbox.unsent().size());
-        for (var batch : Lists.partition(commits, Math.max(1, Math.ceilDiv(commits.size(), batches)))) {
-            outbox.add(UUID.randomUUID(), batch);
+        var refusal = session.attempt(() ->
+                session.writeBases(Changes.inTurn(List.copyOf(commits.values())).list()));
+        if (refusal.isPresent()) {
+            throw new Slot.GapException(
+                    "the log does not fit the rows: " + refusal.get().getMessage());
         }
         session.run("UPDATE crosswalk.state SET lsn = ?", slot.readLsn());
-        return net;
+        return commits;
     }
 
-    private static void replay(Slot.Write write, Map<RowKey, List<Value>> rows, List<RowChange> changes)
-            throws SQLException {
-        SharedTable shared = write.shared();
-        RowKey oldKey = write.oldKey();
-        List<Value> old = oldKey == null ? null : rows.remove(oldKey);
-        if (oldKey != null && old == null) {
-            throw new Slot.GapException("the log changes a row of " + shared.name() + " that it never inserted");
+    private static Changes replay(List<Slot.Write> writes, Map<RowKey, List<Value>> rows) throws SQLException {
+        List<RowChange> changes = new ArrayList<>();
+        for (Slot.Write write : writes) {
+            List<Value> old = rows.remove(write.oldKey());
+            if (write.oldKey() != null && old == null) {
+                throw new Slot.GapException(
+                        "the log changes a row of " + write.shared().name() + " that it never inserted");
+            }
+            List<Value> row = new ArrayList<>();
+            for (Value value : Objects.requireNonNullElse(write.row(), List.<Value>of())) {
+                row.add(value != null ? value : Objects.requireNonNull(old).get(row.size()));
+            }
+            RowChange change = new RowChange(write.shared(), old, row.isEmpty() ? null : row);
+            if (change.newKey() instanceof RowKey key && rows.put(key, row) != null) {
+                throw new Slot.GapException(
+                        "the log inserts a row of " + write.shared().name() + " twice");
+            }
+            if (!changes.isEmpty() && changesPartition(changes.getLast(), change)) {
+                change = change.with(changes.removeLast().before(), row);
+            }
+            changes.add(change);
         }
-        List<Value> row = new ArrayList<>();
-        for (Value value : Objects.requireNonNullElse(write.row(), List.<Value>of())) {
-            row.add(value != null ? value : Objects.requireNonNull(old).get(row.size()));
+        return Changes.inTurn(changes.stream()
+                .filter(change -> !change.isEmpty())
+                .map(change -> Changes.of(List.of(change)))
+                .toList());
+    }
+
+    /**
+     * The log has an update that takes a row to another partition as a delete and then an insert. So are two statements, and therefore nothing
+     * but the partition may differ, and that may not be who the row is or whose.
+     */
+    private static boolean changesPartition(RowChange delete, RowChange insert) {
+        SharedTable shared = insert.shared();
+        if (delete.after() != null || insert.before() != null || delete.shared().oid() != shared.oid()) {
+            return false;
         }
-        RowKey key = row.isEmpty() ? null : shared.keyOf(row);
-        boolean staysPut = Objects.equals(key, oldKey);
-        if (oldKey != null && !staysPut) {
-            changes.add(new RowChange(shared, oldKey, old, null));
-        }
-        if (key != null) {
-            rows.put(key, row);
-            changes.add(
-                    staysPut
-                            ? new RowChange(shared, key, old, row)
-                            : new RowChange(shared, key, null, row).from(oldKey));
-        }
+        RowChange move = insert.with(delete.before(), insert.after());
+        return move.isMove()
+                && !move.changedColumns().containsAll(shared.key())
+                && move.changedColumns().stream()
+                        .allMatch(i -> shared.columns().get(i).isPartitionKey())
+                && move.newParents().isEmpty();
     }
 }

@@ -9,12 +9,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,11 @@ final class ChangeJson {
 
     private ChangeJson() {}
 
-    static String write(List<? extends Collection<RowChange>> commits) {
+    static String write(List<List<RowChange>> commits) {
         return new String(
                 Json.bytes(out -> {
                     out.writeStartArray();
-                    for (Collection<RowChange> commit : commits) {
+                    for (List<RowChange> commit : commits) {
                         out.writeStartArray();
                         for (RowChange change : commit) {
                             write(out, change);
@@ -47,12 +49,16 @@ final class ChangeJson {
         out.writeStringField("table", table.name());
         out.writeFieldName("key");
         ValueJson.writeKey(out, table, change.key().values());
-        if (change.formerKey() != null) {
-            out.writeFieldName("former_key");
-            ValueJson.writeKey(out, table, change.formerKey().values());
+        // A later renaming leaves these as they are.
+        if (!table.name().equals(table.stored().name())) {
+            out.writeStringField("first_name", table.stored().name());
         }
-        if (change.isReplacement()) {
-            out.writeBooleanField("replaced", true);
+        if (table.columns().stream().anyMatch(column -> !column.name().equals(column.firstName()))) {
+            out.writeObjectFieldStart("renamed");
+            for (Table.Column column : table.columns()) {
+                out.writeStringField(column.firstName(), column.name());
+            }
+            out.writeEndObject();
         }
         write(out, "before", table, change.before());
         write(out, "after", table, change.after());
@@ -67,47 +73,77 @@ final class ChangeJson {
         }
     }
 
-    static List<List<RowChange>> read(String text, Installation installation) throws IOException {
-        List<List<RowChange>> commits = new ArrayList<>();
+    /** Leaves out the tables that are no longer shared. */
+    static List<Changes> read(String text, Installation installation) throws IOException {
+        Map<String, SharedTable> tables = new HashMap<>(installation.tables());
+        installation
+                .tables()
+                .values()
+                .forEach(shared -> tables.put(shared.table().stored().name(), shared));
+        List<Changes> commits = new ArrayList<>();
         try (JsonParser in = JSON.createParser(text)) {
             in.nextToken();
             while (in.nextToken() == JsonToken.START_ARRAY) {
-                commits.add(new ArrayList<>());
+                List<RowChange> changes = new ArrayList<>();
+                Map<RowKey, RowKey> formerKeys = new HashMap<>();
                 while (in.nextToken() == JsonToken.START_OBJECT) {
-                    commits.getLast().add(change(JSON.readTree(in), "after", installation));
+                    JsonNode change = JSON.readTree(in);
+                    if (tables.get(change.path("first_name")
+                                    .asText(change.path("table").asText()))
+                            instanceof SharedTable shared) {
+                        changes.add(new RowChange(
+                                shared, stored(shared, change, "before"), stored(shared, change, "after")));
+                        if (stored(shared, change, "former_key") instanceof List<Value> former
+                                && changes.getLast().newKey() instanceof RowKey key) {
+                            formerKeys.put(key, shared.keyOf(former));
+                        }
+                    }
                 }
+                commits.add(EarlierInstallation.withMoves(Changes.of(changes), formerKeys));
             }
         }
         return commits;
     }
 
-    /** Also a change in the peer's stream, which has no row before and another name for the one after. */
-    static RowChange change(JsonNode change, String after, Installation installation) throws IOException {
-        SharedTable shared = installation.tables().get(change.path("table").asText());
-        if (shared == null) {
-            throw new IOException("the network's folder has no table " + change.path("table"));
+    /** A column may have been renamed or added since. */
+    private static @Nullable List<Value> stored(SharedTable shared, JsonNode change, String field) {
+        JsonNode cells = change.path(field);
+        if (!cells.isObject()) {
+            return null;
         }
-        return new RowChange(
-                shared,
-                key(shared, change.path("key")),
-                row(shared, change.path("before")),
-                row(shared, change.path(after)),
-                change.has("former_key") ? key(shared, change.path("former_key")) : null,
-                change.has("replaced"));
+        List<Value> row = new ArrayList<>();
+        for (Table.Column column : shared.table().columns()) {
+            JsonNode cell =
+                    cells.path(change.path("renamed").path(column.firstName()).asText(column.firstName()));
+            // Earlier releases noted no renaming.
+            if (cell.isMissingNode()
+                    && !change.has("renamed")
+                    && shared.table().columns().stream()
+                            .noneMatch(other -> other.firstName().equals(column.name()))) {
+                cell = cells.path(column.name());
+            }
+            row.add(cell.isMissingNode() && column.notNull() ? column.defaultValue() : value(column, cell));
+        }
+        return row;
     }
 
-    private static RowKey key(SharedTable shared, JsonNode cells) {
-        return new RowKey(shared.table().name(), values(shared, shared.key(), cells));
-    }
-
-    private static @Nullable List<Value> row(SharedTable shared, JsonNode cells) {
+    /** As the peer's API gives it. */
+    static @Nullable List<Value> row(SharedTable shared, JsonNode cells) {
         return cells.isObject() ? values(shared, shared.all(), cells) : null;
     }
 
-    private static List<Value> values(SharedTable shared, List<Integer> positions, JsonNode cells) {
+    static List<Value> values(SharedTable shared, List<Integer> positions, JsonNode cells) {
         return positions.stream()
                 .map(shared.table().columns()::get)
-                .map(column -> column.type().fitOrKeep(Answer.value(cells.path(column.name()))))
+                .map(column -> value(column, cells.path(column.name())))
                 .toList();
+    }
+
+    /** It does not round, since a value that does not fit must stay held. */
+    private static Value value(Table.Column column, JsonNode cell) {
+        Value value = Answer.value(cell);
+        return value instanceof Value.Text(String text) && column.type().kind() != Type.Kind.TEXT
+                ? SharedTable.parse(column.type(), text)
+                : column.type().fitOrKeep(value);
     }
 }

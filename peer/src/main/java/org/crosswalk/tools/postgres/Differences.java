@@ -1,17 +1,13 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.SequencedMap;
 import org.crosswalk.model.value.Value;
 
 /**
@@ -22,48 +18,74 @@ final class Differences {
     /** The peer commits fewer than 2,048 rows in one turn. */
     private static final int ROWS_A_PART = 2_000;
 
+    private static final int SMALL_PARTS = 1_000;
+
     interface Reader {
-        void read(List<RowChange> part) throws SQLException, IOException;
+        /** Its pieces follow each other, and mostly have one row each. */
+        void read(List<Changes> part) throws SQLException, IOException, InterruptedException;
     }
 
     /** A reference to a table that comes later, or to its own, is set when all rows are there. */
     private enum Pass {
         DELETES,
+        /** Those that take each other's keys, and so cannot be parted. */
+        CHAINS_OF_MOVES,
+        MOVES,
         ROWS,
         LATE_REFERENCES
     }
 
     private final Session session;
     private final List<SharedTable> tables;
-    private final Function<SharedTable, String> relation;
+    private final Pairing pairing;
     private final Reader reader;
-    private final List<RowChange> waiting = new ArrayList<>();
-    private final int rowsOfAPart;
+    private final List<Changes> waiting = new ArrayList<>();
+    private int rowsOfAPart;
+    private boolean isInSmallParts;
     private double room;
     private long done;
     private int parts;
 
-    Differences(Session session, Installation installation, Function<SharedTable, String> relation, Reader reader) {
+    Differences(Session session, Installation installation, Pairing pairing, Reader reader) {
         this.session = session;
         this.tables = List.copyOf(installation.tables().values());
-        this.relation = relation;
+        this.pairing = pairing;
         this.reader = reader;
         room = installation.mostRows();
         rowsOfAPart = Math.min(ROWS_A_PART, installation.mostRows());
     }
 
+    /** For rows that need not show together. A peer holds a transaction whole, so one row then keeps few others back. */
+    Differences inSmallParts() {
+        isInSmallParts = true;
+        return this;
+    }
+
     /** Gives the number of parts. */
-    int read(String activity, Reporter reporter) throws SQLException, IOException {
-        Map<SharedTable, Long> deletes = count(Pass.DELETES, tables.reversed());
-        Map<SharedTable, Long> others = count(Pass.ROWS, tables);
-        long total = Stream.concat(deletes.values().stream(), others.values().stream())
-                .mapToLong(Long::longValue)
-                .sum();
-        for (Pass pass : Pass.values()) {
-            for (SharedTable shared : (pass == Pass.DELETES ? deletes : others).keySet()) {
-                List<Integer> late = lateColumns(shared);
-                if (pass != Pass.LATE_REFERENCES || !late.isEmpty()) {
-                    read(pass, shared, late, () -> reporter.progress(activity, done, total));
+    int read(String activity, Reporter reporter) throws SQLException, IOException, InterruptedException {
+        SequencedMap<SharedTable, String> pairs = new LinkedHashMap<>();
+        long count = 0;
+        for (SharedTable shared : tables) {
+            if (pairing.pairs(shared) instanceof String relation) {
+                pairs.put(shared, relation);
+                count += Long.parseLong(
+                        session.texts("SELECT count(*) FROM " + relation + " p").getFirst());
+            }
+            reporter.progress(activity, 0, count);
+        }
+        if (isInSmallParts) {
+            rowsOfAPart = Math.clamp(count / SMALL_PARTS, 1, rowsOfAPart);
+            room = rowsOfAPart - 1;
+        }
+        long total = count;
+        Runnable progress = () -> reporter.progress(activity, done, total);
+        for (List<Pass> passes : List.of(
+                List.of(Pass.DELETES),
+                List.of(Pass.CHAINS_OF_MOVES, Pass.MOVES, Pass.ROWS),
+                List.of(Pass.LATE_REFERENCES))) {
+            for (var table : (passes.contains(Pass.DELETES) ? pairs.reversed() : pairs).entrySet()) {
+                for (Pass pass : passes) {
+                    read(pass, table.getKey(), table.getValue(), progress);
                 }
             }
         }
@@ -74,33 +96,33 @@ final class Differences {
         return parts;
     }
 
-    /** Leaves out the tables with no differences. */
-    private Map<SharedTable, Long> count(Pass pass, List<SharedTable> inOrder) throws SQLException {
-        Map<SharedTable, Long> counts = new LinkedHashMap<>();
-        for (SharedTable shared : inOrder) {
-            counts.put(
-                    shared,
-                    Long.valueOf(session.texts("SELECT count(*) " + from(pass, shared))
-                            .getFirst()));
-        }
-        return Maps.filterValues(counts, count -> count > 0);
-    }
-
-    private String from(Pass pass, SharedTable shared) {
-        return pass == Pass.DELETES
-                ? "FROM %s v LEFT JOIN %s t ON %s WHERE %s"
-                        .formatted(
-                                shared.base(),
-                                relation.apply(shared),
-                                shared.sameKey(),
-                                shared.each(shared.key(), "t.# IS NULL", " AND "))
-                : "FROM %s v RIGHT JOIN %s t ON %s WHERE ROW(%s)::text <> ROW(%s)::text"
-                        .formatted(
-                                shared.base(),
-                                relation.apply(shared),
-                                shared.sameKey(),
-                                shared.each(shared.all(), "v.#", ", "),
-                                shared.each(shared.all(), "t.#", ", "));
+    private static String query(Pass pass, SharedTable shared, String pairs) {
+        String oldKey = Pairing.each(shared.key(), i -> "v" + i);
+        String newKey = Pairing.each(shared.key(), i -> "t" + i);
+        String moves = "(" + oldKey + ") <> (" + newKey + ")";
+        String chained = """
+                (WITH m AS MATERIALIZED (SELECT * FROM %s p WHERE %s)
+                 SELECT m.*, coalesce(a.v%3$d, b.v%3$d) IS NOT NULL AS chained FROM m LEFT JOIN m a ON (%4$s) = (%5$s) LEFT JOIN m b ON (%6$s) = (%7$s))""".formatted(
+                        pairs,
+                        moves,
+                        shared.key().getFirst(),
+                        Pairing.each(shared.key(), i -> "a.v" + i),
+                        Pairing.each(shared.key(), i -> "m.t" + i),
+                        Pairing.each(shared.key(), i -> "b.t" + i),
+                        Pairing.each(shared.key(), i -> "m.v" + i));
+        return "SELECT %s, %s FROM %s ORDER BY %s"
+                .formatted(
+                        Pairing.each(shared.all(), i -> "v" + i),
+                        Pairing.each(shared.all(), i -> "t" + i),
+                        switch (pass) {
+                            case DELETES -> pairs + " p WHERE (" + newKey + ") IS NULL";
+                            case CHAINS_OF_MOVES -> chained + " p WHERE chained";
+                            case MOVES -> chained + " p WHERE NOT chained";
+                            case ROWS ->
+                                pairs + " p WHERE (" + newKey + ") IS NOT NULL AND (" + moves + ") IS NOT TRUE";
+                            case LATE_REFERENCES -> pairs + " p WHERE (" + newKey + ") IS NOT NULL";
+                        },
+                        pass == Pass.DELETES ? Pairing.each(shared.key(), i -> "v" + i + " DESC") : newKey);
     }
 
     private List<Integer> lateColumns(SharedTable shared) {
@@ -114,15 +136,14 @@ final class Differences {
                 .toList();
     }
 
-    private void read(Pass pass, SharedTable shared, List<Integer> late, Runnable progress)
-            throws SQLException, IOException {
-        String query = "SELECT %s, %s %s ORDER BY %s"
-                .formatted(
-                        shared.each(shared.all(), "v.#", ", "),
-                        shared.each(shared.all(), "t.#", ", "),
-                        from(pass, shared),
-                        shared.each(shared.key(), pass == Pass.DELETES ? "v.# DESC" : "t.#", ", "));
-        try (ResultSet rows = session.open(query)) {
+    private void read(Pass pass, SharedTable shared, String pairs, Runnable progress)
+            throws SQLException, IOException, InterruptedException {
+        List<Integer> late = lateColumns(shared);
+        if (pass == Pass.LATE_REFERENCES && late.isEmpty()) {
+            return;
+        }
+        List<RowChange> chains = new ArrayList<>();
+        try (ResultSet rows = session.open(query(pass, shared, pairs))) {
             while (rows.next()) {
                 List<Value> before = shared.row(rows, 0);
                 List<Value> after = shared.row(rows, shared.columns().size());
@@ -130,24 +151,29 @@ final class Differences {
                 if (between != null) {
                     late.forEach(column -> between.set(column, before == null ? Value.NULL : before.get(column)));
                 }
-                RowKey key = shared.keyOf(Objects.requireNonNull(after == null ? before : after));
-                add(
-                        pass == Pass.LATE_REFERENCES
-                                ? new RowChange(shared, key, between, after)
-                                : new RowChange(shared, key, before, between));
+                RowChange change = pass == Pass.LATE_REFERENCES
+                        ? new RowChange(shared, between, after)
+                        : new RowChange(shared, before, between);
+                if (pass == Pass.CHAINS_OF_MOVES) {
+                    chains.add(change);
+                } else {
+                    add(List.of(change));
+                }
                 done += pass == Pass.LATE_REFERENCES ? 0 : 1;
                 progress.run();
             }
         }
+        add(chains);
     }
 
-    private void add(RowChange change) throws SQLException, IOException {
-        if (!change.isEmpty()) {
-            waiting.add(change);
-            room -= Math.max(RowChange.weight(change.before()), RowChange.weight(change.after()));
+    private void add(List<RowChange> piece) throws SQLException, IOException, InterruptedException {
+        if (!piece.stream().allMatch(RowChange::isEmpty)) {
+            waiting.add(Changes.of(piece));
+            piece.forEach(
+                    change -> room -= Math.max(RowChange.weight(change.before()), RowChange.weight(change.after())));
         }
         if (room < 0) {
-            for (List<RowChange> part : Lists.partition(waiting, rowsOfAPart)) {
+            for (List<Changes> part : Lists.partition(waiting, rowsOfAPart)) {
                 reader.read(part);
                 parts++;
             }

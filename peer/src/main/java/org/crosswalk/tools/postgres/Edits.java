@@ -1,30 +1,33 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Ordering;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.ThreadLocalRandom;
+import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the changes of one transaction into the peer's edits, each with what its author saw. It takes the peer to have the rows that PostgreSQL had, until it is told otherwise. */
 final class Edits {
+    /** Where Unicode's area for private use begins. */
+    private static final int PRIVATE_LETTERS = 0xE000;
+
     private final List<RowChange> changes;
-    private final Function<RowKey, @Nullable RowChange> held;
 
     /** The keys under which the peer has the row that PostgreSQL had. */
     private final Set<RowKey> known = new HashSet<>();
@@ -32,25 +35,35 @@ final class Edits {
     /** The keys under which it has another. */
     private final Set<RowKey> taken = new HashSet<>();
 
-    /** @param held the earlier change of a row that the peer has not taken */
-    Edits(Collection<RowChange> all, Installation installation, Function<RowKey, @Nullable RowChange> held) {
-        this.held = held;
-        // Children change before their parents, so that the peer's foreign keys find nothing left to act on.
-        changes = all.stream()
-                .filter(change -> !change.isEmpty())
-                .flatMap(RowChange::halves)
-                .sorted(Comparator.<RowChange, Boolean>comparing(change -> change.before() == null)
-                        .thenComparing(
-                                change -> change.key().table(),
-                                Ordering.explicit(List.copyOf(
-                                        installation.tables().reversed().keySet())))
-                        .thenComparing(change -> change.after() == null))
-                .toList();
-        changes.stream().filter(change -> change.before() != null).forEach(change -> known.add(change.key()));
-    }
+    private final ListMultimap<RowKey, Integer> references = ArrayListMultimap.create();
 
-    List<RowChange> changes() {
-        return changes;
+    /** They only name the keys that the changes newly refer to. */
+    private final List<Edit> parents;
+
+    /** The peer's own spelling of the rows before, where that differs. */
+    private final Map<RowKey, List<Value>> spellings;
+
+    Edits(Changes all, Installation installation, Map<RowKey, List<Value>> spellings) {
+        this.spellings = spellings;
+
+        parents = all.list().stream()
+                .flatMap(change -> change.newParents().stream())
+                .filter(key -> key.isReal() && !all.keys().contains(key))
+                .distinct()
+                .limit(Math.max(0, RemoteTables.MAX_EDITS - all.list().size()))
+                .<Edit>map(key ->
+                        new Edit.Expect(installation.table(key.table()).table(), key.values(), Map.of(), true, null))
+                .toList();
+        Cascades cascades = new Cascades(all, installation);
+        changes = cascades.leftOutOf(all).list();
+        for (RowChange change : changes) {
+            if (all.from(change.oldKey()) instanceof RowChange logged) {
+                references.putAll(change.key(), cascades.stated(logged, change));
+            }
+        }
+        // Children change before their parents, while they have the keys that they had.
+        changes.sort(installation.parentsFirst().reversed().thenComparing(change -> change.after() == null));
+        changes.stream().filter(change -> change.before() != null).forEach(change -> known.add(change.key()));
     }
 
     /** The row that this expects has been deleted. */
@@ -72,15 +85,30 @@ final class Edits {
                             || row.get(change.changedColumns().getFirst()).isReal())) {
                 known.remove(change.key());
             } else if (row != null && !known.contains(change.key())) {
+                requireOneRow(change, row, rows);
                 taken.add(change.key());
             }
         }
     }
 
-    /** The updates whose rows are gone. */
+    /** A sequence that has been set back gives ids again. */
+    private static void requireOneRow(RowChange insert, List<Value> present, PeerRows rows) throws IOException {
+        SharedTable shared = insert.shared();
+        Naming naming = shared.naming();
+        List<Value> row = Objects.requireNonNull(insert.after());
+        if (!naming.mayBeOne(row, present)
+                || (naming.isDrawn()
+                        && naming.names().isEmpty()
+                        && !Naming.fit(row, present, shared.all())
+                        && (!naming.travels() || rows.wasEnteredHere(shared, insert.key())))) {
+            throw Changes.ClashException.ofKey(shared, insert.key());
+        }
+    }
+
+    /** The changes whose rows are gone. */
     List<RowChange> orphans() {
         return changes.stream()
-                .filter(change -> change.isUpdate() && !hasRow(change) && !change.isFill())
+                .filter(change -> change.before() != null && !hasRow(change))
                 .toList();
     }
 
@@ -88,62 +116,121 @@ final class Edits {
         return (change.before() == null ? taken : known).contains(change.key());
     }
 
-    /** A row that has got a free key is moved there by an update, so that other campuses' edits follow it. */
-    List<Edit> list() {
-        Map<RowKey, RowChange> moves = new HashMap<>();
-        for (RowChange change : changes) {
-            if (change.before() == null && change.formerKey() != null && !hasRow(change)) {
-                moves.put(change.formerKey(), change);
-            }
-        }
+    /**
+     * None if nothing is left to change. A row gets another key by an update, so that other campuses' edits follow it.
+     *
+     * @param hasSureKeys the peer will check that no key has passed to another row. Otherwise it has to know the rows by their values
+     */
+    List<Edit> list(boolean hasSureKeys) {
         List<Edit> edits = new ArrayList<>();
-        Set<RowKey> arrived = new HashSet<>();
+        Map<RowKey, RowChange> moves = new LinkedHashMap<>();
         for (RowChange change : changes) {
-            if (change.after() == null && hasRow(change) && moves.get(change.key()) instanceof RowChange move) {
-                edits.addAll(edits(change.with(change.before(), move.after())));
-                arrived.add(move.key());
-            } else if (!arrived.contains(change.key())) {
-                edits.addAll(edits(change));
+            if (!moves.isEmpty()
+                    && !moves.keySet()
+                            .iterator()
+                            .next()
+                            .table()
+                            .equals(change.key().table())) {
+                addInOrder(moves, edits);
+            }
+            if (change.before() != null && hasRow(change)) {
+                edits.add(expect(change, change.before(), hasSureKeys));
+                if (change.isMove()) {
+                    moves.put(change.key(), change);
+                } else if (!change.isEmpty()) {
+                    edits.add(edit(change));
+                }
             }
         }
-        return edits;
+        addInOrder(moves, edits);
+        changes.stream().filter(change -> change.before() == null).forEach(insert -> addInsert(insert, edits));
+        if (hasSureKeys) {
+            edits.addAll(parents);
+        }
+        return edits.stream().allMatch(Edit.Expect.class::isInstance) ? List.of() : edits;
     }
 
-    private List<Edit> edits(RowChange change) {
+    /** Each after the one that frees its key. In a ring, one row steps aside. It leaves no moves. */
+    private static void addInOrder(Map<RowKey, RowChange> moves, List<Edit> edits) {
+        while (!moves.isEmpty()) {
+            List<RowChange> chain = new ArrayList<>();
+            for (RowChange move = moves.remove(moves.keySet().iterator().next());
+                    move != null;
+                    move = moves.remove(move.newKey())) {
+                chain.add(move);
+            }
+            RowChange first = chain.getFirst();
+            if (first.key().equals(chain.getLast().newKey())) {
+                List<Value> aside = underASpareKey(first.shared(), Objects.requireNonNull(first.before()));
+                edits.add(edit(first.with(first.before(), aside)));
+                chain.set(0, first.with(aside, first.after()));
+            }
+            chain.reversed().forEach(move -> edits.add(edit(move)));
+        }
+    }
+
+    /** Drawn by lot. If the peer has it, the next try draws another. */
+    private static List<Value> underASpareKey(SharedTable shared, List<Value> row) {
+        List<Value> key = new ArrayList<>();
+        for (int column : shared.key()) {
+            Type type = shared.table().columns().get(column).type();
+            int lot = ThreadLocalRandom.current().nextInt(1, 6_000);
+            key.add(type.fitOrKeep(
+                    switch (type.kind()) {
+                        case INTEGER, REAL -> new Value.Int(Integer.MIN_VALUE + (long) lot);
+                        case DECIMAL -> new Value.Decimal(BigDecimal.valueOf(-1L - lot % 9, type.scale()));
+                        case TEXT -> new Value.Text(Character.toString(PRIVATE_LETTERS + lot));
+                        case DATE -> new Value.Date(LocalDate.of(9000, 1, 1).plusDays(lot));
+                        case TIMESTAMP ->
+                            new Value.Timestamp(
+                                    LocalDate.of(9000, 1, 1).plusDays(lot).atStartOfDay());
+                        case BOOLEAN -> row.get(column);
+                    }));
+        }
+        return shared.withKey(row, key);
+    }
+
+    private void addInsert(RowChange insert, List<Edit> edits) {
+        Table table = insert.shared().table();
+        List<Value> row = Objects.requireNonNull(insert.after());
+        if (hasRow(insert)) {
+            edits.add(new Edit.Expect(table, insert.key().values(), null, true, null));
+            edits.add(new Edit.Upsert(
+                    table, SharedTable.cells(row, i -> row.get(i).isReal())));
+        } else {
+            edits.add(new Edit.Insert(table, SharedTable.cells(row, _ -> true)));
+        }
+    }
+
+    private static Edit edit(RowChange change) {
         Table table = change.shared().table();
-        List<Value> key = change.key().values();
-        List<Value> before = change.before();
-        List<Value> after = Objects.requireNonNullElse(change.after(), List.of());
-        if (before == null) {
-            return hasRow(change)
-                    ? List.of(
-                            new Edit.Expect(table, key, null, true, null),
-                            new Edit.Upsert(
-                                    table,
-                                    SharedTable.cells(after, i -> after.get(i).isReal())))
-                    : List.of(new Edit.Insert(table, SharedTable.cells(after, _ -> true)));
-        }
-        if (!hasRow(change)) {
-            return List.of();
-        }
-        boolean isFill = change.isFill();
-        List<Integer> columns = change.changedColumns();
-        Map<Integer, Value> seen = SharedTable.cells(before, columns::contains);
-        seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
-        return List.of(
-                new Edit.Expect(table, key, seen, !isFill, isFill ? Map.of() : valuesThatThePeerHad(change, before)),
-                after.isEmpty()
-                        ? new Edit.Delete(table, key, true)
-                        : new Edit.Update(table, key, SharedTable.cells(after, columns::contains)));
+        return change.after() == null
+                ? new Edit.Delete(table, change.key().values(), true)
+                : new Edit.Update(
+                        table,
+                        change.key().values(),
+                        SharedTable.cells(change.after(), change.changedColumns()::contains));
     }
 
-    private Map<Integer, Value> valuesThatThePeerHad(RowChange change, List<Value> row) {
-        List<Integer> unsent =
-                held.apply(change.key()) instanceof RowChange earlier ? earlier.changedColumns() : List.of();
+    private Edit expect(RowChange change, List<Value> before, boolean hasSureKeys) {
         SharedTable shared = change.shared();
-        return SharedTable.cells(
-                row,
-                i -> shared.tellsRowsApart(i, row.get(i)) && !unsent.contains(i) && !isUnfit(shared.table(), i, row));
+        Table table = shared.table();
+        boolean isFill = change.isFill();
+        List<Integer> stated = change.changedColumns();
+        stated.addAll(references.get(change.key()));
+        Map<Integer, Value> seen = SharedTable.cells(spellings.getOrDefault(change.key(), before), stated::contains);
+        seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
+        return new Edit.Expect(
+                table,
+                change.key().values(),
+                seen,
+                !isFill,
+                SharedTable.cells(
+                        before,
+                        i -> !isFill
+                                && !hasSureKeys
+                                && shared.tellsRowsApart(i, before.get(i))
+                                && !isUnfit(table, i, before)));
     }
 
     /** Such as NaN, which no edit can have. */

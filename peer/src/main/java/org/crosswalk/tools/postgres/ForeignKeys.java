@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** Checks the foreign keys from and to the shared tables. PostgreSQL does not, in a session that fires no triggers. */
 final class ForeignKeys {
     private static final String QUERY = """
-            SELECT conname, conrelid, conrelid::regclass, confrelid, confrelid::regclass,
-              array_agg(quote_ident(c.attname) ORDER BY place), array_agg(quote_ident(p.attname) ORDER BY place)
-            FROM pg_constraint CROSS JOIN unnest(conkey, confkey) WITH ORDINALITY u (child, parent, place)
+            SELECT conname, coalesce(pg_partition_root(conrelid)::oid, conrelid), conrelid::regclass,
+              coalesce(pg_partition_root(confrelid)::oid, confrelid), confrelid::regclass,
+              array_agg(quote_ident(c.attname) ORDER BY place), array_agg(quote_ident(p.attname) ORDER BY place), bool_and(confmatchtype = 'f'),
+              bool_and(confupdtype = 'c' AND NOT EXISTS (SELECT FROM pg_constraint o WHERE o.contype = 'f' AND o.oid <> k.oid AND o.conparentid = 0
+                AND (o.confrelid = k.conrelid AND o.confkey && k.conkey OR o.conrelid = k.conrelid AND o.conkey && k.conkey)))
+            FROM pg_constraint k CROSS JOIN unnest(conkey, confkey) WITH ORDINALITY u (child, parent, place)
               JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, child)
               JOIN pg_attribute p ON (p.attrelid, p.attnum) = (confrelid, parent)
             WHERE contype = 'f' AND conparentid = 0 GROUP BY conname, conrelid, confrelid""";
@@ -47,7 +50,14 @@ final class ForeignKeys {
         }
     }
 
-    private record Rule(String name, End child, End parent) {}
+    /** @param cascades it says ON UPDATE CASCADE, and no other foreign key has the child's columns */
+    private record Rule(String name, End child, End parent, boolean isMatchFull, boolean cascades) {
+        /** Whether an arrival says what becomes of the children. */
+        boolean isShared() {
+            return child.shared() != null
+                    && child.positions(child.shared()).size() == child.columns().size();
+        }
+    }
 
     private final Session session;
     private final List<Rule> rules = new ArrayList<>();
@@ -67,12 +77,23 @@ final class ForeignKeys {
                         + parent.table() + " that the peer lacks");
             }
             if (child.shared() != null || parent.shared() != null) {
-                rules.add(new Rule(row.getString(1), child, parent));
+                rules.add(new Rule(row.getString(1), child, parent, row.getBoolean(8), row.getBoolean(9)));
             }
         });
     }
 
     void check(List<RowChange> written) throws SQLException {
+        for (Rule rule : rules) {
+            if (!rule.isShared() && rule.parent().shared() instanceof SharedTable parent) {
+                keepWithTheirParents(
+                        rule,
+                        parent,
+                        rule.parent()
+                                .altering(parent, written)
+                                .filter(change -> change.before() != null)
+                                .toList());
+            }
+        }
         lockParents(written);
         for (Rule rule : rules) {
             SharedTable child = rule.child().shared();
@@ -94,6 +115,47 @@ final class ForeignKeys {
                                 .toList());
             }
         }
+    }
+
+    /** Children that the peer does not know follow their parent to a new key if the rule says so. They never stay for another row that takes its key. */
+    private void keepWithTheirParents(Rule rule, SharedTable parent, List<RowChange> leavers) throws SQLException {
+        List<Integer> positions = rule.parent().positions(parent);
+        boolean follows = rule.cascades()
+                && (rule.child().shared() == null
+                        || rule.child().positions(rule.child().shared()).isEmpty());
+        List<List<Value>> left = new ArrayList<>();
+        List<List<Value>> moves = new ArrayList<>();
+        for (RowChange change : leavers) {
+            List<Value> old = SharedTable.pick(Objects.requireNonNull(change.before()), positions);
+            if (follows && change.after() != null) {
+                moves.add(Stream.concat(old.stream(), SharedTable.pick(change.after(), positions).stream())
+                        .toList());
+            } else {
+                left.add(old);
+            }
+        }
+        String isChild = rule.child().row("t") + " = " + rule.parent().row("v");
+        if (!left.isEmpty()) {
+            refuseAny(
+                    rule,
+                    session.texts(
+                            "SELECT %s::text FROM %s t JOIN %s ON %s LIMIT 1"
+                                    .formatted(
+                                            rule.child().row("t"),
+                                            rule.child().table(),
+                                            parent.given(positions),
+                                            isChild),
+                            Session.arrays(left)));
+        }
+        session.runFor(
+                moves,
+                "UPDATE %s t SET (%s) = ROW(%s) FROM %s WHERE %s"
+                        .formatted(
+                                rule.child().table(),
+                                String.join(", ", rule.child().columns()),
+                                Pairing.each(positions, i -> "v." + SharedTable.newName(i)),
+                                parent.given(positions, positions),
+                                isChild));
     }
 
     private void check(Rule rule, String joined, List<List<Value>> rows) throws SQLException {
@@ -131,14 +193,20 @@ final class ForeignKeys {
 
     private void requireParents(Rule rule, String join, Object... parameters) throws SQLException {
         List<String> lacking = session.texts(
-                "SELECT %1$s::text FROM %2$s t %3$s WHERE %1$s IS NOT NULL AND NOT EXISTS (SELECT FROM %4$s p WHERE %5$s = %1$s) LIMIT 1"
+                "SELECT %1$s::text FROM %2$s t %3$s WHERE %6$s AND NOT EXISTS (SELECT FROM %4$s p WHERE %5$s = %1$s) LIMIT 1"
                         .formatted(
                                 rule.child().row("t"),
                                 rule.child().table(),
                                 join,
                                 rule.parent().table(),
-                                rule.parent().row("p")),
+                                rule.parent().row("p"),
+                                (rule.isMatchFull() ? "NOT %s IS NULL" : "%s IS NOT NULL")
+                                        .formatted(rule.child().row("t"))),
                 parameters);
+        refuseAny(rule, lacking);
+    }
+
+    private static void refuseAny(Rule rule, List<String> lacking) throws SQLException {
         if (!lacking.isEmpty()) {
             throw new SQLException(
                     "a row of %s needs %s in %s (%s)"

@@ -1,30 +1,61 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
- * The commits that PostgreSQL has acknowledged, until two peers have them. A batch of them is sent as one transaction. A round is
+ * The commits that PostgreSQL has acknowledged, until two peers have them. A batch is a commit or part of a comparison, and is one transaction. A round is
  * the time between two advances of the place in the peer's stream. The caller commits.
  */
 record Outbox(Session session, Installation installation) {
-    /** @param wasSent the peer has taken it once, and may have lost it */
-    record Batch(UUID id, long rows, boolean wasSent) {}
+    /** In place of the peer's name for a commit that changed nothing there. */
+    static final String NO_TRANSACTION = "-";
 
-    void add(UUID id, List<? extends Collection<RowChange>> commits) throws SQLException {
-        session.run(
-                "INSERT INTO crosswalk.outbox (id, row_count, commits) VALUES (?, ?, ?)",
-                id,
-                commits.stream().mapToInt(Collection::size).sum(),
-                ChangeJson.write(commits));
+    /** Where the changes of a batch come from. */
+    enum Source {
+        /** One commit in the log, or a comparison of tables whose log is whole. */
+        APPLICATIONS,
+        FIRST_COPY,
+        /** A comparison without the log, as in a restored database. */
+        LOST_LOG
     }
 
-    List<List<RowChange>> commits(UUID id) throws SQLException, IOException {
+    /** @param wasSent the peer has taken it once, and may have lost it */
+    record Batch(UUID id, long rows, boolean wasSent, Source source, String transaction) {}
+
+    /** A peer's transactions are numbered in their order. Negative for what is no name of one. */
+    static long numberOf(String transaction) {
+        return Objects.requireNonNullElse(Longs.tryParse(transaction.substring(transaction.indexOf(':') + 1)), -1L);
+    }
+
+    void add(UUID id, List<Changes> commits, Source source) throws SQLException {
+        session.run(
+                "INSERT INTO crosswalk.outbox (id, row_count, commits, source) VALUES (?, ?, ?, ?)",
+                id,
+                commits.stream().mapToInt(commit -> commit.list().size()).sum(),
+                session.json(commits),
+                source.name());
+    }
+
+    void replace(UUID id, Changes commit) throws SQLException {
+        session.run("UPDATE crosswalk.outbox SET commits = ? WHERE id = ?", session.json(List.of(commit)), id);
+    }
+
+    /** Whether this database has heard that the peer made this transaction of its own. */
+    boolean knows(String transaction) throws SQLException {
+        return !session.texts("SELECT id FROM crosswalk.outbox WHERE transaction = ?", transaction)
+                        .isEmpty()
+                || session.texts("SELECT last_dropped FROM crosswalk.state").stream()
+                        .anyMatch(last -> numberOf(transaction) <= numberOf(last));
+    }
+
+    List<Changes> commits(UUID id) throws SQLException, IOException {
         return ChangeJson.read(
                 session.texts("SELECT commits FROM crosswalk.outbox WHERE id = ?", id)
                         .getFirst(),
@@ -55,28 +86,31 @@ record Outbox(Session session, Installation installation) {
 
     private List<Batch> batches(String condition) throws SQLException {
         return session
-                .rows("SELECT id, row_count, sent IS NOT NULL FROM crosswalk.outbox WHERE " + condition
-                        + " ORDER BY sent, batch, place")
+                .rows(
+                        "SELECT id, row_count, sent IS NOT NULL, source, coalesce(transaction, '') FROM crosswalk.outbox WHERE "
+                                + condition + " ORDER BY sent, batch, place")
                 .stream()
                 .map(row -> new Batch(
                         UUID.fromString(row.get(0)),
                         Long.parseLong(row.get(1)),
-                        row.get(2).equals("t")))
+                        row.get(2).equals("t"),
+                        Source.valueOf(row.get(3)),
+                        row.get(4)))
                 .toList();
     }
 
     /** Adds the two halves of a batch, in its place. */
-    List<UUID> split(UUID id, List<List<RowChange>> commits) throws SQLException {
-        List<UUID> halves = new ArrayList<>();
-        int size = Math.ceilDiv(commits.size(), 2);
-        for (List<List<RowChange>> half : Lists.partition(commits, size)) {
-            halves.add(UUID.randomUUID());
-            add(halves.getLast(), half);
+    List<Batch> split(Batch batch, List<Changes> commits) throws SQLException {
+        List<Batch> halves = new ArrayList<>();
+        for (List<Changes> half : Lists.partition(commits, Math.ceilDiv(commits.size(), 2))) {
+            UUID id = UUID.randomUUID();
+            halves.add(new Batch(id, half.size(), batch.wasSent, batch.source, ""));
+            add(id, half, batch.source);
             session.run(
                     "UPDATE crosswalk.outbox SET (sent, batch, place) = (SELECT sent, batch, place || ? FROM crosswalk.outbox WHERE id = ?) WHERE id = ?",
                     halves.size(),
-                    id,
-                    halves.getLast());
+                    batch.id,
+                    id);
         }
         return halves;
     }
@@ -85,14 +119,15 @@ record Outbox(Session session, Installation installation) {
         session.run("DELETE FROM crosswalk.outbox WHERE id = ? AND transaction IS NULL", id);
     }
 
-    /** @param transaction the peer's name for it, or empty if that is not known */
-    void markSent(UUID id, Collection<RowChange> changes, String transaction) throws SQLException {
+    /** @param transaction the peer's name for it */
+    void markSent(UUID id, Changes changes, String transaction) throws SQLException {
         String update = """
-                UPDATE crosswalk.outbox SET transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(),
+                UPDATE crosswalk.outbox SET commits = ?, transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(),
                   round = (SELECT round FROM crosswalk.state) WHERE id = ? RETURNING id""";
-        if (session.texts(update, transaction, id).isEmpty()) {
-            add(id, List.of(changes));
-            session.run(update, transaction, id);
+        String json = session.json(List.of(changes));
+        if (session.texts(update, json, transaction, id).isEmpty()) {
+            add(id, List.of(changes), Source.APPLICATIONS);
+            session.run(update, json, transaction, id);
         }
     }
 
@@ -104,7 +139,7 @@ record Outbox(Session session, Installation installation) {
     void unsendLost(Receipts receipts) throws SQLException, IOException {
         List<String> lost = new ArrayList<>(List.of(""));
         for (String transaction : session.texts("""
-                SELECT transaction FROM crosswalk.outbox WHERE transaction <> ''
+                SELECT transaction FROM crosswalk.outbox WHERE transaction LIKE '%:%'
                 ORDER BY split_part(transaction, ':', 2)::numeric DESC""")) {
             if (receipts.has(transaction)) {
                 break;
@@ -118,20 +153,27 @@ record Outbox(Session session, Installation installation) {
     /** Drops the rounds before those of the last so many transactions, and any that is a week old, and notes the last that goes. */
     void prune(long kept) throws SQLException {
         session.run("""
-                WITH kept AS (SELECT round, since FROM crosswalk.outbox WHERE sent IS NOT NULL ORDER BY sent DESC LIMIT ?),
+                WITH kept AS (SELECT round, since FROM crosswalk.outbox WHERE sent IS NOT NULL AND transaction IS DISTINCT FROM '-'
+                  ORDER BY sent DESC LIMIT ?),
                 gone AS (DELETE FROM crosswalk.outbox WHERE transaction IS NOT NULL AND round < least(
                   (SELECT min(round) FROM kept WHERE since > now() - interval '7 days'), (SELECT round FROM crosswalk.state))
                   RETURNING sent, transaction)
                 UPDATE crosswalk.state SET last_dropped = transaction
-                FROM (SELECT transaction FROM gone WHERE transaction <> '' ORDER BY sent DESC LIMIT 1) g""", kept);
+                FROM (SELECT transaction FROM gone WHERE transaction LIKE '%:%' ORDER BY sent DESC LIMIT 1) g""", kept);
     }
 
-    /** Keeps the updates of a transaction that found their rows deleted. */
-    void orphan(UUID id, List<RowChange> changes) throws SQLException {
-        session.run(
-                "INSERT INTO crosswalk.orphaned (id, changes) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET changes = excluded.changes",
-                id,
-                ChangeJson.write(List.of(changes)));
+    /** Keeps the values of those changes that found their rows deleted, and tells whether they have any. */
+    boolean orphan(UUID id, List<RowChange> changes) throws SQLException {
+        List<RowChange> kept = changes.stream()
+                .filter(change -> change.after() != null && !change.isEmpty() && !change.isFill())
+                .toList();
+        if (!kept.isEmpty()) {
+            session.run(
+                    "INSERT INTO crosswalk.orphaned (id, changes) VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET changes = excluded.changes",
+                    id,
+                    session.storable(ChangeJson.write(List.of(kept))));
+        }
+        return !kept.isEmpty();
     }
 
     void dropOrphans(UUID id) throws SQLException {

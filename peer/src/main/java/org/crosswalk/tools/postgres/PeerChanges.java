@@ -15,8 +15,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The peer's stream of changes. A thread reads it at all times, since the peer keeps only its latest steps. */
@@ -31,8 +33,15 @@ final class PeerChanges implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
-    /** Its changes have no rows before. */
-    record Step(List<String> transactions, List<RowChange> rows) {}
+    /** What is under a key after a step, and the births of the rows that have left it and come to it. */
+    record Row(
+            SharedTable shared,
+            RowKey key,
+            @Nullable List<Value> values,
+            @Nullable String left,
+            @Nullable String came) {}
+
+    record Step(List<String> transactions, List<Row> rows) {}
 
     private record Event(
             String id, Step step, int weight, @Nullable IOException failure) {}
@@ -50,7 +59,7 @@ final class PeerChanges implements AutoCloseable {
         this.client = client;
         this.installation = installation;
         place = after;
-        stream = client.changes(after);
+        stream = client.changesWithBirths(after);
         reader = Thread.ofPlatform().daemon().name("changes").start(this::readEvents);
     }
 
@@ -65,8 +74,21 @@ final class PeerChanges implements AutoCloseable {
     /** The steps since the last call, up to the latest at least. */
     List<Step> read() throws IOException, InterruptedException {
         String head = client.lastEventId();
+        return readWhile(() -> !place.equals(head) && !isAfter(place, head));
+    }
+
+    /** The same without asking the peer for the latest. */
+    List<Step> readArrived() throws IOException, InterruptedException {
+        return readWhile(() -> !events.isEmpty());
+    }
+
+    long step() {
+        return Long.parseLong(place.substring(place.indexOf('-') + 1));
+    }
+
+    private List<Step> readWhile(BooleanSupplier isBehind) throws IOException, InterruptedException {
         List<Step> steps = new ArrayList<>();
-        while (!place.equals(head) && !isAfter(place, head)) {
+        while (isBehind.getAsBoolean()) {
             Event event = events.poll(SILENCE.toSeconds(), TimeUnit.SECONDS);
             if (event == null) {
                 throw new IOException("the peer's stream of changes is silent");
@@ -133,8 +155,8 @@ final class PeerChanges implements AutoCloseable {
         }
     }
 
-    private static int weight(RowChange row) {
-        return (int) RowChange.weight(row.after());
+    private static int weight(Row row) {
+        return (int) RowChange.weight(row.values());
     }
 
     private Step readStep(InputStream line) throws IOException {
@@ -157,9 +179,18 @@ final class PeerChanges implements AutoCloseable {
         return step;
     }
 
-    private RowChange readRow(JsonNode change) throws IOException {
-        RowChange row = ChangeJson.change(change, "row", installation);
-        if (row.after() != null
+    private Row readRow(JsonNode change) throws IOException {
+        SharedTable shared = installation.tables().get(change.path("table").asText());
+        if (shared == null) {
+            throw new IOException("the network's folder has no table " + change.path("table"));
+        }
+        Row row = new Row(
+                shared,
+                new RowKey(shared.table().name(), ChangeJson.values(shared, shared.key(), change.path("key"))),
+                ChangeJson.row(shared, change.path("row")),
+                change.path("left").textValue(),
+                change.path("came").textValue());
+        if (row.values() != null
                 && !Iterators.elementsEqual(
                         change.path("row").fieldNames(),
                         Lists.transform(row.shared().table().columns(), Table.Column::name)

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -17,10 +19,13 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.csv.Guard;
 import org.crosswalk.host.csv.HeaderLookalikes;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -29,8 +34,11 @@ import org.crosswalk.model.value.Value;
 record PeerRows(RemoteTables remote) {
     private static final int KEYS_A_QUERY = 500;
 
+    /** An entry of the history. */
+    record Past(String transaction, RowChange change) {}
+
     interface Reader {
-        void read(List<RowChange> rows) throws SQLException, IOException;
+        void read(List<RowChange> rows) throws SQLException, IOException, InterruptedException;
     }
 
     Map<RowKey, List<Value>> find(Collection<RowKey> keys) throws IOException {
@@ -64,7 +72,51 @@ record PeerRows(RemoteTables remote) {
         return found;
     }
 
-    void scan(SharedTable shared, String activity, Reporter reporter, Reader reader) throws IOException, SQLException {
+    /** What has happened under a key, oldest first. */
+    List<Past> history(SharedTable shared, RowKey key) throws IOException {
+        List<Past> entries = new ArrayList<>();
+        Map<String, String> question = new HashMap<>(Map.of(
+                "table",
+                key.table(),
+                "key",
+                new String(
+                        Json.bytes(out -> ValueJson.writeKey(out, shared.table(), key.values())),
+                        StandardCharsets.UTF_8)));
+        try {
+            do {
+                JsonNode page = remote.client().history(question);
+                for (JsonNode entry : page.path("history")) {
+                    entries.add(new Past(
+                            entry.path("transaction").asText(),
+                            new RowChange(
+                                    shared,
+                                    ChangeJson.row(shared, entry.path("before")),
+                                    ChangeJson.row(shared, entry.path("after")))));
+                }
+                question.compute("after", (_, _) -> page.path("next").textValue());
+            } while (question.containsKey("after"));
+        } catch (ApiException e) {
+            // The peer can have no row with such a key.
+            if (e.status() != 400 && e.status() != 409) {
+                throw e;
+            }
+        }
+        return entries;
+    }
+
+    boolean isOwn(String transaction) {
+        return transaction.startsWith(remote.peer().name() + ":");
+    }
+
+    /** Whether a transaction of this peer's own has brought a row to this key. */
+    boolean wasEnteredHere(SharedTable shared, RowKey key) throws IOException {
+        return history(shared, key).stream()
+                .anyMatch(
+                        past -> isOwn(past.transaction) && key.equals(past.change.newKey()) && !past.change.staysPut());
+    }
+
+    void scan(SharedTable shared, String activity, Reporter reporter, Reader reader)
+            throws IOException, SQLException, InterruptedException {
         Table table = shared.table();
         List<String> names = Lists.transform(table.columns(), Table.Column::name);
         PeerClient.Export export = remote.client().export(table.name());
@@ -79,7 +131,7 @@ record PeerRows(RemoteTables remote) {
             for (var parts = Iterators.partition(lines, Session.ROWS_A_FETCH); parts.hasNext(); ) {
                 List<RowChange> rows = parts.next().stream()
                         .map(line -> row(shared, lookalikes.read(line.toList(), line.getRecordNumber())))
-                        .map(row -> new RowChange(shared, shared.keyOf(row), null, row))
+                        .map(row -> new RowChange(shared, null, row))
                         .toList();
                 reader.read(rows);
                 count += rows.size();

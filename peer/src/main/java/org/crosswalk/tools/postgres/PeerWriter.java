@@ -2,59 +2,51 @@ package org.crosswalk.tools.postgres;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Commits changes at the peer, and remembers their keys for {@link Arrivals}. Each method gives the reason if the peer refuses. */
+/** Commits changes at the peer. Each method gives the reason if the peer refuses. */
 final class PeerWriter {
     private static final Set<String> RACES = Set.of("duplicate_key", "missing_row", "stale");
     private static final int TRIES_IN_A_RACE = 4;
-    private static final int MAX_KEYS = 200_000;
+    private static final Pattern OWNER_OF_AN_ID = Pattern.compile("belongs to (\\w+:\\d+)");
 
     private final RemoteTables remote;
     private final Outbox outbox;
-    private final RefusedTransactions heldCommits;
-    private @Nullable Map<RowKey, Boolean> sentKeys = new HashMap<>();
+    private final PeerFeed feed;
+    private final List<Lane> arrivals;
     private boolean isInParts;
 
-    PeerWriter(RemoteTables remote, Outbox outbox, RefusedTransactions heldCommits) {
+    /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
+    private record Answer(String transaction, Optional<String> refusal, boolean isAboutChildren) {}
+
+    /** Gives the changes under the peer's keys as they are now, and adds those whose rows are gone to the orphans. */
+    private interface Translation {
+        Changes now(List<RowChange> orphans);
+    }
+
+    /** @param arrivals what PostgreSQL has yet to take of the steps that the feed has passed */
+    PeerWriter(RemoteTables remote, Outbox outbox, PeerFeed feed, List<Lane> arrivals) {
         this.remote = remote;
         this.outbox = outbox;
-        this.heldCommits = heldCommits;
+        this.feed = feed;
+        this.arrivals = arrivals;
     }
 
     RemoteTables remote() {
         return remote;
-    }
-
-    /**
-     * The peer may show other rows under these keys than it was sent, with no event that says so. Each tells whether PostgreSQL has
-     * inserted its row. Null if they are too many.
-     */
-    @Nullable
-    Map<RowKey, Boolean> takeSentKeys() {
-        Map<RowKey, Boolean> keys = sentKeys;
-        sentKeys = new HashMap<>();
-        return keys;
-    }
-
-    void noteSent(Collection<RowChange> changes) {
-        if (sentKeys instanceof Map<RowKey, Boolean> keys) {
-            changes.forEach(change ->
-                    keys.merge(change.key(), change.after() != null && !change.isUpdate(), Boolean::logicalOr));
-            sentKeys = keys.size() > MAX_KEYS ? null : keys;
-        }
     }
 
     /** Other peers show nothing of what follows until {@link #endParts}. */
@@ -63,105 +55,160 @@ final class PeerWriter {
     }
 
     void endParts() throws IOException {
-        endParts(remote);
+        var _ = commitNothing(remote, UUID.randomUUID().toString());
         isInParts = false;
     }
 
-    static void endParts(RemoteTables remote) throws IOException {
-        var _ = post(remote, UUID.randomUUID(), null, new Edit.Terms(false, false), List.of());
+    /** It ends any parts, unless the id has been used. Gives the transaction that has the id. */
+    static String commitNothing(RemoteTables remote, String id) throws IOException {
+        return post(remote, id, null, new Edit.Terms(false, false, null), List.of());
     }
 
-    /** For a hold, a fill, or what the peer has lost. */
-    Optional<String> apply(UUID id, Collection<RowChange> changes) throws SQLException, IOException {
+    /** For ids, and for what the peer has lost. These have the peer's keys already. */
+    Optional<String> enter(UUID id, Changes changes) throws SQLException, IOException, InterruptedException {
         try {
-            return apply(id, changes, false, true);
-        } catch (ApiException e) {
-            if (e.status() != 413) {
-                throw e;
+            Answer answer = commitThroughRaces(id, false, _ -> changes);
+            if (answer.refusal.isEmpty()) {
+                outbox.markSent(id, changes, answer.transaction);
             }
+            return answer.refusal;
+        } catch (ApiException e) {
+            return refusalIfTooLarge(e);
+        } catch (Changes.ClashException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 
-    /** For new commits, which the caller parts if they are too large. Several are never held together. */
-    Optional<String> applyNew(UUID id, Collection<RowChange> changes, boolean isOneCommit)
-            throws SQLException, IOException {
-        return apply(id, changes, true, isOneCommit);
+    /** For a commit that cannot be parted, such as a held one. */
+    Optional<String> sendWhole(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
+        try {
+            return send(id, commit, commit);
+        } catch (ApiException e) {
+            return refusalIfTooLarge(e);
+        }
     }
 
-    private Optional<String> apply(UUID id, Collection<RowChange> changes, boolean isNew, boolean isOneCommit)
-            throws SQLException, IOException {
-        Edits edits = new Edits(changes, outbox.installation(), isNew ? heldCommits::changeOf : _ -> null);
-        Optional<String> unfit = edits.unfitValue();
-        if (unfit.isPresent()) {
-            return unfit;
+    private static Optional<String> refusalIfTooLarge(ApiException e) throws ApiException {
+        if (e.status() != 413) {
+            throw e;
         }
-        ApiException refusal = commitThroughRaces(id, edits, isOneCommit);
-        if (refusal == null) {
-            noteSent(changes);
-            return Optional.empty();
-        }
-        boolean isStale = refusal.code().equals("stale");
-        // The peer's delete would act on children that PostgreSQL has given to the new row.
-        if ((isStale || refusal.code().equals("foreign_key"))
-                && isOneCommit
-                && changes.stream().anyMatch(RowChange::isReplacement)) {
-            return apply(id, changes.stream().map(RowChange::inPlace).toList(), isNew, true);
-        }
-        return Optional.of((isStale ? "a deleted row has a child that PostgreSQL lacks: " : "") + refusal.getMessage());
+        return Optional.of(String.valueOf(e.getMessage()));
     }
 
-    private @Nullable ApiException commitThroughRaces(UUID id, Edits edits, boolean orHold)
-            throws SQLException, IOException {
+    /** @param news that part of the commit which the peer has never had */
+    Optional<String> send(UUID id, Changes commit, Changes news)
+            throws SQLException, IOException, InterruptedException {
+        Crossing crossing = Crossing.ofCommit(commit, arrivals);
+        Crossing ofNews = news.equals(commit) ? crossing : Crossing.ofCommit(news, arrivals);
+        Answer answer = commitThroughRaces(id, true, orphans -> {
+            orphans.addAll(ofNews.orphans());
+            return feed.pending().translate(ofNews.onward(), orphans);
+        });
+        if (answer.refusal.isEmpty()) {
+            outbox.markSent(id, crossing.onward(), answer.transaction);
+            feed.noteSent(answer.transaction, crossing.onward());
+            crossing.conclude();
+        } else if (answer.isAboutChildren
+                && inPlace(commit).passedKeys().size() < commit.passedKeys().size()) {
+            return send(id, inPlace(commit), inPlace(news));
+        }
+        return answer.refusal;
+    }
+
+    /** A row that was deleted and entered again, and has kept its name and its children, as an update. */
+    private static Changes inPlace(Changes commit) {
+        return commit.map(change -> {
+            if (commit.from(change.key()) instanceof RowChange(var shared, List<Value> before, var gone, var _, var _)
+                    && commit.to(change.key()) instanceof RowChange(var _, var absent, List<Value> after, var _, var _)
+                    && gone == null
+                    && absent == null
+                    && before != null
+                    && after != null
+                    && shared.naming().mayBeOne(before, after)) {
+                return change.before() == null ? null : change.with(before, after);
+            }
+            return change;
+        });
+    }
+
+    private Answer commitThroughRaces(UUID id, boolean followsTheFeed, Translation translation)
+            throws SQLException, IOException, InterruptedException {
+        PeerRows rows = new PeerRows(remote);
+        List<RowChange> tried = List.of();
+        Edits edits = null;
         for (int tries = 1; ; ) {
-            List<Edit> list = edits.list();
+            List<RowChange> orphans = new ArrayList<>();
+            Long step = followsTheFeed ? feed.readForACommit() : null;
+            Changes changes = translation.now(orphans);
+            if (edits == null || !changes.list().equals(tried)) {
+                tried = changes.list();
+                edits = new Edits(
+                        changes, outbox.installation(), new Respelling(outbox.session()).atThePeer(tried, rows));
+            }
+            if (edits.unfitValue().isPresent()) {
+                return new Answer(Outbox.NO_TRANSACTION, edits.unfitValue(), false);
+            }
+            orphans.addAll(edits.orphans());
+            if (outbox.orphan(id, orphans)) {
+                outbox.session().commit();
+            }
+            List<Edit> list = edits.list(step != null);
             try {
-                commit(id, edits, list, orHold);
-                return null;
+                return new Answer(
+                        list.isEmpty()
+                                ? Outbox.NO_TRANSACTION
+                                : commit(id, tried.getFirst().isFill(), step, list),
+                        Optional.empty(),
+                        false);
             } catch (ApiException e) {
                 outbox.dropOrphans(id);
                 if (e.status() != 409) {
                     throw e;
+                } else if (e.code().equals(Outcome.Refused.ROWS_MOVED)) {
+                    feed.read();
+                    edits = null;
+                } else if (e.code().equals(Outcome.Refused.ROWS_GONE)) {
+                    for (int place : e.edits()) {
+                        edits.noteGone((Edit.Expect) list.get(place));
+                    }
+                } else if (RACES.contains(e.code()) && tries++ < TRIES_IN_A_RACE) {
+                    edits.lookUp(rows);
+                } else {
+                    boolean isStale = e.code().equals("stale");
+                    return new Answer(
+                            Outbox.NO_TRANSACTION,
+                            Optional.of((isStale ? "a deleted row has a child that PostgreSQL lacks: " : "")
+                                    + e.getMessage()),
+                            isStale || e.code().equals("foreign_key"));
                 }
-                if (e.code().equals(Outcome.Refused.ROWS_GONE)) {
-                    e.edits().forEach(place -> edits.noteGone((Edit.Expect) list.get(place)));
-                    continue;
-                }
-                if (!RACES.contains(e.code()) || tries++ == TRIES_IN_A_RACE) {
-                    return e;
-                }
-                edits.lookUp(new PeerRows(remote));
             }
         }
     }
 
-    private void commit(UUID id, Edits edits, List<Edit> list, boolean orHold) throws SQLException, IOException {
-        List<RowChange> orphans = edits.orphans();
-        if (!orphans.isEmpty()) {
-            outbox.orphan(id, orphans);
-            outbox.session().commit();
-        }
-        if (!list.isEmpty()) {
-            boolean isFill = edits.changes().getFirst().isFill();
-            Edit.Terms terms = new Edit.Terms(orHold && !isFill, isInParts ? true : null);
-            outbox.markSent(id, edits.changes(), post(remote, id, isFill ? "ids from PostgreSQL" : null, terms, list));
-        }
+    private String commit(UUID id, boolean isFill, @Nullable Long step, List<Edit> edits) throws IOException {
+        return post(
+                remote,
+                id.toString(),
+                isFill ? "ids from PostgreSQL" : null,
+                new Edit.Terms(!isFill, isInParts ? true : null, step),
+                edits);
     }
 
     private static String post(
-            RemoteTables remote, UUID id, @Nullable String reason, Edit.Terms terms, List<Edit> edits)
+            RemoteTables remote, String id, @Nullable String reason, Edit.Terms terms, List<Edit> edits)
             throws IOException {
         try {
             return remote.client()
-                    .commit(Json.bytes(out -> RemoteTables.write(out, id.toString(), reason, terms, edits)))
+                    .commit(Json.bytes(out -> RemoteTables.write(out, id, reason, terms, edits)))
                     .path("transaction")
                     .asText();
         } catch (ApiException e) {
-            if (!e.code().equals("id_reused")) {
+            // An earlier try got through, with the edits that the peer's rows called for then.
+            Matcher earlier = OWNER_OF_AN_ID.matcher(String.valueOf(e.getMessage()));
+            if (!e.code().equals("id_reused") || !earlier.find()) {
                 throw e;
             }
-            // An earlier try got through, with the edits that the peer's rows called for then.
-            return "";
+            return earlier.group(1);
         }
     }
 }

@@ -1,110 +1,185 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** The peer's steps that PostgreSQL has yet to get. */
+/**
+ * The peer's steps since the last arrival, beside the commits that were sent meanwhile. At that arrival each row had one key at both sides.
+ * Either may have given it another since, or its key to another row, and this tells which row is which.
+ */
 final class PendingSteps {
-    private final List<PeerChanges.Step> steps = new ArrayList<>();
-    private final Map<RowKey, RowChange> latest = new LinkedHashMap<>();
+    private static final int HEAD = Integer.MAX_VALUE;
+
+    private final String origin;
     private final int mostRows;
+    private final List<List<String>> transactions = new ArrayList<>();
+    private final Map<RowKey, PeerChanges.Row> latest = new LinkedHashMap<>();
+    private final PeerLives lives = new PeerLives();
+    private final SentRows sent = new SentRows();
+
+    /** The first step that names each of the peer's own transactions, by their numbers. */
+    private final NavigableMap<Long, Integer> ownSteps = new TreeMap<>();
+
     private double weight;
 
-    PendingSteps(int mostRows) {
+    PendingSteps(String peer, int mostRows) {
+        origin = peer + ":";
         this.mostRows = mostRows;
     }
 
     void add(List<PeerChanges.Step> more) throws PeerChanges.GapException {
         for (PeerChanges.Step step : more) {
-            steps.add(step);
-            for (RowChange row : step.rows()) {
+            for (String name : step.transactions()) {
+                if (name.startsWith(origin)) {
+                    ownSteps.putIfAbsent(Outbox.numberOf(name), transactions.size());
+                }
+            }
+            lives.add(transactions.size(), step.rows());
+            transactions.add(step.transactions());
+            for (PeerChanges.Row row : step.rows()) {
                 latest.put(row.key(), row);
-                weight += RowChange.weight(row.after());
+                weight += RowChange.weight(row.values());
             }
         }
-        if (weight > mostRows) {
+        if (weight > mostRows || sent.all().size() > mostRows) {
             throw new PeerChanges.GapException();
         }
     }
 
-    /** A row that a query has given. */
-    void add(RowChange row) throws PeerChanges.GapException {
-        add(List.of(new PeerChanges.Step(List.of(), List.of(row))));
+    void noteSent(String transaction, Changes commit) {
+        sent.add(transaction, commit);
     }
 
     boolean isEmpty() {
-        return steps.isEmpty();
+        return transactions.isEmpty();
     }
 
-    boolean has(RowKey key) {
-        return latest.containsKey(key);
-    }
-
-    /** The last state of each row. */
-    Collection<RowChange> latest() {
+    /** What is under each key that a step mentions. */
+    Collection<PeerChanges.Row> latest() {
         return latest.values();
     }
 
-    void clear() {
-        steps.clear();
-        latest.clear();
-        weight = 0;
+    /** The peer may show other rows under these keys than it was sent, with no step that says so. */
+    List<RowKey> unmentionedKeys() {
+        return sent.keys().stream().filter(key -> !lives.mentions(key)).toList();
+    }
+
+    /** The keys under which PostgreSQL may have a row that the steps change. */
+    Set<RowKey> keys() {
+        return Sets.union(latest.keySet(), sent.keys());
     }
 
     /**
-     * The steps that change something, each from the rows as the one before has left them. The known rows have commits that came
-     * after some of the steps, so a cell changes only after the last step in which it had its known value.
+     * A new commit, under the keys that its rows have at the peer.
      *
-     * @param isNew whether PostgreSQL has just inserted the known row, so that a removal before the last step was of an earlier one
+     * @param orphans gets the changes whose rows are gone and have left their keys to others
      */
-    List<PeerChanges.Step> changes(Function<RowKey, @Nullable List<Value>> known, Predicate<RowKey> isNew) {
-        Map<RowKey, RowChange> neighbours = new HashMap<>();
-        List<PeerChanges.Step> changed = new ArrayList<>();
-        for (PeerChanges.Step step : steps.reversed()) {
-            List<RowChange> rows = new ArrayList<>();
-            for (RowChange row : step.rows()) {
-                if (row.after() == null
-                        && isNew.test(row.key())
-                        && latest.getOrDefault(row.key(), row).after() != null) {
-                    continue;
+    Changes translate(Changes commit, List<RowChange> orphans) {
+        commit.requireNoNewChildOf(this::isAnothers);
+        return commit.map(change -> {
+            if (change.oldKey() instanceof RowKey key) {
+                RowKey there = lifeOf(key) instanceof PeerLives.Life life ? life.key : key;
+                if (lives.at(there, HEAD) instanceof PeerLives.Life holder && holder != lifeOf(key)) {
+                    orphans.add(change);
+                    return null;
                 }
-                RowChange change =
-                        row.with(known.apply(row.key()), Placeholders.withStandIns(row.shared(), row.after()));
-                rows.add(neighbours.merge(row.key(), change, PendingSteps::lessKnownCells));
+                return change.from(there);
             }
-            changed.add(new PeerChanges.Step(step.transactions(), rows));
-        }
-        neighbours.clear();
-        for (PeerChanges.Step step : changed.reversed()) {
-            step.rows()
-                    .replaceAll(change -> neighbours.put(change.key(), change) instanceof RowChange earlier
-                            ? change.with(earlier.after(), change.after())
-                            : change);
-            step.rows().removeIf(RowChange::isEmpty);
-        }
-        return changed.reversed().stream()
-                .filter(step -> !step.rows().isEmpty())
-                .toList();
+            if (lives.at(change.key(), HEAD) instanceof PeerLives.Life holder
+                    && holder.firstKey != null
+                    && !holder.firstKey.equals(holder.key)
+                    && !(commit.vacates(change.key()) && holder == lifeOf(change.key()))) {
+                throw Changes.ClashException.ofKey(change.shared(), change.key());
+            }
+            return change;
+        });
     }
 
-    /** Both start from the known row. */
-    private static RowChange lessKnownCells(RowChange later, RowChange change) {
-        if (later.isEmpty() || !later.isUpdate() || !change.isUpdate()) {
-            return later.isEmpty() ? later : change;
+    private boolean isAnothers(RowKey key) {
+        return lives.at(key, HEAD) instanceof PeerLives.Life holder && holder != lifeOf(key);
+    }
+
+    /** Of the row that has this key in PostgreSQL. Null if no step tells of it. */
+    private PeerLives.@Nullable Life lifeOf(RowKey key) {
+        return sent.at(key) instanceof SentRows.Row row ? lifeOf(row) : lives.at(key, -1);
+    }
+
+    /** A move that no step names is held at the peer. An insert that none names may have met its like. */
+    private PeerLives.@Nullable Life lifeOf(SentRows.Row row) {
+        for (int i = row.placings.size() - 1; i >= 0; i--) {
+            SentRows.Placing placing = row.placings.get(i);
+            if ((ownSteps.containsKey(Outbox.numberOf(placing.transaction())) || (i == 0 && row.firstKey == null))
+                    && lives.at(placing.key(), stepOf(placing.transaction())) instanceof PeerLives.Life life) {
+                return life;
+            }
         }
-        List<Value> row = new ArrayList<>(Objects.requireNonNull(change.before()));
-        later.changedColumns()
-                .forEach(column ->
-                        row.set(column, Objects.requireNonNull(change.after()).get(column)));
-        return change.with(change.before(), row);
+        return row.firstKey == null ? null : lives.at(row.firstKey, -1);
+    }
+
+    /** The step that shows a transaction, or else the last one that can have come before it. */
+    private int stepOf(String transaction) {
+        long number = Outbox.numberOf(transaction);
+        var next = number < 0 ? null : ownSteps.ceilingEntry(number);
+        return next == null ? HEAD : next.getValue() - (next.getKey() == number ? 0 : 1);
+    }
+
+    /** What the steps change in PostgreSQL, which has these rows. */
+    List<StepSorter.Arrival> changes(Map<RowKey, List<Value>> known) {
+        StepSorter sorter = new StepSorter(transactions);
+        Map<PeerLives.Life, SentRows.Row> partners = new HashMap<>();
+        for (SentRows.Row row : sent.all()) {
+            SentRows.Row spare = row;
+            if (lifeOf(row) instanceof PeerLives.Life life) {
+                spare = row.isDeleted && partners.containsKey(life) ? null : partners.put(life, row);
+            }
+            if (spare != null && !spare.isDeleted) {
+                sorter.addRemoval(spare.shared, known.get(spare.key), stepOf(row.lastTransaction));
+            }
+        }
+        for (PeerLives.Life life : lives.all()) {
+            List<Value> first =
+                    life.firstKey == null || sent.keys().contains(life.firstKey) ? null : known.get(life.firstKey);
+            NavigableMap<Integer, @Nullable List<Value>> states = Placeholders.withLaterIds(life.shared, life.states);
+            if (partners.get(life) instanceof SentRows.Row row) {
+                List<Value> own = row.isDeleted ? null : known.get(row.key);
+                // The peer has made one row of two.
+                sorter.addRemoval(life.shared, first, stepOf(row.lastTransaction));
+                sorter.add(life.shared, own, around(row, own, states));
+            } else {
+                sorter.add(life.shared, first, states);
+            }
+        }
+        return sorter.arrivals();
+    }
+
+    /** A step that came before a commit changes nothing that the commit has written, but for a value that has beaten it. */
+    private NavigableMap<Integer, @Nullable List<Value>> around(
+            SentRows.Row row, @Nullable List<Value> own, NavigableMap<Integer, @Nullable List<Value>> states) {
+        var decided = states.floorEntry(stepOf(row.lastTransaction));
+        if (decided == null) {
+            return states;
+        }
+        NavigableMap<Integer, @Nullable List<Value>> shown = new TreeMap<>(states.tailMap(decided.getKey(), true));
+        states.headMap(decided.getKey(), false).forEach((step, state) -> {
+            if (own != null && state != null) {
+                List<Integer> kept = row.written.stream()
+                        .filter(i -> row.shared.key().contains(i)
+                                || !(decided.getValue() instanceof List<Value> last
+                                        && last.get(i).equals(state.get(i))))
+                        .toList();
+                shown.put(step, SharedTable.withCells(state, kept, own));
+            }
+        });
+        return shown;
     }
 }

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -15,27 +14,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions that one side refuses, in {@code crosswalk.held}. They stay in force at the other side, and are tried again. A
- * later one waits with a held one if that inserts or deletes a row of its. The others go on, and their values replace the held ones.
- * The caller commits.
+ * later one waits with a held one if that inserts, moves or deletes a row of its, or brings a parent. The others go on, and their values
+ * replace the held ones. No two holds have a key in common. The caller commits.
  */
-final class RefusedTransactions {
+final class RefusedTransactions implements Lane {
     private static final int MAX_ROWS = 200_000;
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
     private static final int PAUSE_OVER_WORK = 10;
 
     interface Side {
         /** Makes all the changes, or none and says why. */
-        Optional<String> apply(UUID id, Collection<RowChange> changes) throws SQLException, IOException;
+        Optional<String> apply(UUID id, Changes changes) throws SQLException, IOException, InterruptedException;
     }
 
     private final Session session;
     private final String sideName;
     private final Reporter reporter;
-    private final Map<UUID, Map<RowKey, RowChange>> holds = new LinkedHashMap<>();
+    private final Map<UUID, Changes> holds = new LinkedHashMap<>();
     private final Map<RowKey, UUID> holders = new HashMap<>();
     private long nextTryNs = System.nanoTime();
 
@@ -48,58 +48,93 @@ final class RefusedTransactions {
                 session.rows("SELECT id, changes FROM crosswalk.held WHERE refused_by = ? ORDER BY number", sideName)) {
             remember(
                     UUID.fromString(row.get(0)),
-                    RowChange.net(ChangeJson.read(row.get(1), installation).getFirst()));
+                    ChangeJson.read(row.get(1), installation).getFirst());
         }
     }
 
-    @Nullable
-    RowChange changeOf(RowKey key) {
-        return holders.get(key) instanceof UUID id ? changes(id).get(key) : null;
+    @Override
+    public Map<UUID, Changes> waiting() {
+        return holds;
     }
 
-    private Map<RowKey, RowChange> changes(UUID id) {
+    @Override
+    public void replace(UUID id, Changes changes) throws SQLException {
+        changes(id).keys().forEach(key -> holders.remove(key, id));
+        remember(id, changes);
+        session.run("UPDATE crosswalk.held SET changes = ? WHERE id = ?", json(id), id);
+    }
+
+    Changes all() {
+        return allOf(holds.keySet());
+    }
+
+    private Changes holdOf(@Nullable RowKey key) {
+        return holders.get(key) instanceof UUID id ? changes(id) : Changes.NONE;
+    }
+
+    private Changes changes(UUID id) {
         return Objects.requireNonNull(holds.get(id));
     }
 
     /** Applies these transactions as one, or holds it if it is a single one. Otherwise it does nothing, and returns false. */
-    boolean settle(UUID id, List<List<RowChange>> transactions, Side side) throws SQLException, IOException {
-        Collection<RowChange> changes =
-                RowChange.net(Iterables.concat(transactions)).values();
-        boolean waits = changes.stream()
-                .anyMatch(change -> changeOf(change.key()) instanceof RowChange held && !held.isUpdate());
-        Optional<String> refusal = waits ? Optional.of("it edits a row that is held") : side.apply(id, changes);
+    boolean settle(UUID id, List<Changes> transactions, Side side)
+            throws SQLException, IOException, InterruptedException {
+        Changes changes = Changes.inTurn(transactions);
+        boolean waits = changes.keys().stream()
+                .anyMatch(key -> holdOf(key).fills(key) || holdOf(key).vacates(key));
+        Optional<String> refusal = waits
+                ? Optional.of("it edits a row that is held")
+                : apply(id, changes.map(this::withoutHeldValues), side);
         if (refusal.isEmpty()) {
-            supersede(changes);
+            for (UUID earlier : touchedBy(changes)) {
+                replace(
+                        earlier,
+                        changes(earlier)
+                                .map(held -> changes.from(held.newKey()) instanceof RowChange later
+                                        ? held.with(later.appliedTo(held.before()), later.appliedTo(held.after()))
+                                        : held));
+            }
         } else if (transactions.size() == 1) {
             hold(id, changes, refusal.get());
         }
         return refusal.isEmpty() || transactions.size() == 1;
     }
 
-    private Set<UUID> touchedBy(Collection<RowChange> changes) {
-        return changes.stream()
-                .map(change -> holders.get(change.key()))
+    /** From the row that the refusing side has. */
+    private RowChange withoutHeldValues(RowChange later) {
+        if (!(holdOf(later.oldKey()).to(later.oldKey()) instanceof RowChange held)) {
+            return later;
+        }
+        List<Value> before = held.reversed().appliedTo(later.before());
+        return later.with(before, later.appliedTo(before));
+    }
+
+    /** The side may have another row under the key of a parent that is held. */
+    private Optional<String> apply(UUID id, Changes changes, Side side)
+            throws SQLException, IOException, InterruptedException {
+        if (!holds.isEmpty()
+                && changes.list().stream()
+                        .flatMap(change -> change.newParents().stream())
+                        .anyMatch(parent -> holdOf(parent).fills(parent) && !changes.fills(parent))) {
+            return Optional.of("it refers to a row that is held");
+        }
+        try {
+            return side.apply(id, changes);
+        } catch (Changes.ClashException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Set<UUID> touchedBy(Changes changes) {
+        return changes.keys().stream()
+                .map(holders::get)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());
     }
 
-    private void supersede(Collection<RowChange> changes) throws SQLException {
-        for (RowChange later : changes) {
-            if (holders.get(later.key()) instanceof UUID id) {
-                changes(id)
-                        .computeIfPresent(
-                                later.key(),
-                                (_, held) -> held.with(later.appliedTo(held.before()), later.appliedTo(held.after())));
-            }
-        }
-        for (UUID id : touchedBy(changes)) {
-            session.run("UPDATE crosswalk.held SET changes = ? WHERE id = ?", json(id), id);
-        }
-    }
-
-    private void hold(UUID id, Collection<RowChange> changes, String reason) throws SQLException {
+    private void hold(UUID id, Changes changes, String reason) throws SQLException {
         Set<UUID> earlier = touchedBy(changes);
-        Map<RowKey, RowChange> joined = RowChange.net(Iterables.concat(allOf(earlier), changes));
+        Changes joined = Changes.inTurn(List.of(allOf(earlier), changes));
         forget(earlier);
         remember(id, joined);
         if (holders.size() > MAX_ROWS) {
@@ -109,7 +144,7 @@ final class RefusedTransactions {
                 "INSERT INTO crosswalk.held (id, refused_by, reason, changes) VALUES (?, ?, ?, ?)",
                 id,
                 sideName,
-                storable(reason),
+                session.storable(reason),
                 json(id));
         if (holds.size() == 1 && earlier.isEmpty()) {
             reporter.note("A transaction is in crosswalk.held, since " + sideName + " refuses it: " + reason);
@@ -122,7 +157,7 @@ final class RefusedTransactions {
     }
 
     /** Some may need each other, so all are tried together first. It commits after each try. */
-    void retry(Side side) throws SQLException, IOException {
+    void retry(Side side) throws SQLException, IOException, InterruptedException {
         long startNs = System.nanoTime();
         List<UUID> all = List.copyOf(holds.keySet());
         if (all.size() > 1) {
@@ -135,8 +170,8 @@ final class RefusedTransactions {
                 System.nanoTime() + Math.max(LEAST_PAUSE.toNanos(), PAUSE_OVER_WORK * (System.nanoTime() - startNs));
     }
 
-    private void retry(UUID id, List<UUID> some, Side side) throws SQLException, IOException {
-        Optional<String> refusal = side.apply(id, allOf(some)).map(RefusedTransactions::storable);
+    private void retry(UUID id, List<UUID> some, Side side) throws SQLException, IOException, InterruptedException {
+        Optional<String> refusal = apply(id, allOf(some), side).map(session::storable);
         if (refusal.isEmpty()) {
             forget(some);
         } else {
@@ -153,28 +188,25 @@ final class RefusedTransactions {
         forget(List.copyOf(holds.keySet()));
     }
 
-    private List<RowChange> allOf(Collection<UUID> ids) {
-        return ids.stream().flatMap(id -> changes(id).values().stream()).toList();
+    private Changes allOf(Collection<UUID> ids) {
+        return Changes.of(
+                ids.stream().flatMap(id -> changes(id).list().stream()).toList());
     }
 
-    private void remember(UUID id, Map<RowKey, RowChange> changes) {
+    private void remember(UUID id, Changes changes) {
         holds.put(id, changes);
-        changes.keySet().forEach(key -> holders.put(key, id));
+        changes.keys().forEach(key -> holders.put(key, id));
     }
 
     private void forget(Collection<UUID> ids) throws SQLException {
         for (UUID id : ids) {
-            changes(id).keySet().forEach(holders::remove);
+            changes(id).keys().forEach(holders::remove);
             holds.remove(id);
             session.run("DELETE FROM crosswalk.held WHERE id = ?", id);
         }
     }
 
     private String json(UUID id) {
-        return ChangeJson.write(List.of(changes(id).values()));
-    }
-
-    private static String storable(String reason) {
-        return reason.replace('\0', ' ');
+        return session.json(List.of(changes(id)));
     }
 }

@@ -20,11 +20,14 @@ final class Reporter implements AutoCloseable {
     private static final int ROWS_WORTH_A_BAR = 20_000;
     private static final int MAX_PROBLEM_CHARS = 1_000;
 
+    private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(20);
+
     private final PeerClient client;
     private final Progress progress;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private volatile Instant sentUntil = Instant.now();
     private volatile Instant arrivedUntil = Instant.now();
+    private volatile long lastMoveNs = System.nanoTime();
     private volatile long held;
     private volatile long orphaned;
     private volatile @Nullable String problem;
@@ -66,6 +69,7 @@ final class Reporter implements AutoCloseable {
 
     void sentUntil(Instant time) {
         sentUntil = time;
+        lastMoveNs = System.nanoTime();
     }
 
     void arrivedUntil(Instant time) {
@@ -86,6 +90,7 @@ final class Reporter implements AutoCloseable {
 
     void progress(String activity, long rows, long total) {
         problem = null;
+        lastMoveNs = System.nanoTime();
         if (total >= ROWS_WORTH_A_BAR) {
             String bar = "#".repeat((int) (BAR_WIDTH * Math.min(rows, total) / total));
             progress.show("[" + Strings.padEnd(bar, BAR_WIDTH, '.') + "] " + activity, rows, total);
@@ -99,7 +104,9 @@ final class Reporter implements AutoCloseable {
                 Math.max(0, Duration.between(arrivedUntil, now).toSeconds()),
                 held,
                 orphaned,
-                problem);
+                problem == null && System.nanoTime() - lastMoveNs > LONGEST_STANDSTILL.toNanos()
+                        ? "attach waits for an answer of PostgreSQL or the peer"
+                        : problem);
         try {
             var _ = client.send("PUT", "/v1/attachment", AttachmentReport.JSON.writeValueAsBytes(report));
         } catch (IOException _) {

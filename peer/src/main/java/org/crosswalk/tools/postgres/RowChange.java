@@ -3,93 +3,85 @@ package org.crosswalk.tools.postgres;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row before and after, where null is an absent row.
- *
- * @param formerKey of an inserted row that an update has brought here from another key
- * @param isReplacement the row before was deleted, and the row after is another
+ * One row before and after, where null is an absent row. It is one row also if its key changes. A key that passes to another row is in
+ * two changes.
  */
 record RowChange(
         SharedTable shared,
-        RowKey key,
         @Nullable List<Value> before,
         @Nullable List<Value> after,
-        @Nullable RowKey formerKey,
-        boolean isReplacement) {
+        @Nullable RowKey oldKey,
+        @Nullable RowKey newKey) {
     /** A row with more text than this counts as several where memory is bounded. */
     static final double CHARS_OF_A_ROW = 500;
 
-    RowChange {
-        isReplacement &= before != null && after != null;
-    }
-
-    RowChange(SharedTable shared, RowKey key, @Nullable List<Value> before, @Nullable List<Value> after) {
-        this(shared, key, before, after, null, false);
-    }
-
-    /** One change for each row, from its first state to its last. */
-    static Map<RowKey, RowChange> net(Iterable<RowChange> changes) {
-        Map<RowKey, RowChange> net = new LinkedHashMap<>();
-        for (RowChange change : changes) {
-            // A row that has moved twice has come from its first key.
-            RowKey first = change.formerKey != null
-                            && net.get(change.formerKey) instanceof RowChange left
-                            && left.formerKey != null
-                    ? left.formerKey
-                    : change.formerKey;
-            net.merge(change.key, change.from(first), RowChange::then);
-        }
-        return net;
+    RowChange(SharedTable shared, @Nullable List<Value> before, @Nullable List<Value> after) {
+        this(
+                shared,
+                before,
+                after,
+                before == null ? null : shared.keyOf(before),
+                after == null ? null : shared.keyOf(after));
     }
 
     static Collection<List<RowChange>> byTable(Collection<RowChange> changes) {
         return changes.stream()
-                .collect(Collectors.groupingBy(change -> change.key.table()))
+                .collect(Collectors.groupingBy(change -> change.shared.oid()))
                 .values();
+    }
+
+    /** The old one, unless it is an insert. */
+    RowKey key() {
+        return Objects.requireNonNull(oldKey != null ? oldKey : newKey);
+    }
+
+    Stream<RowKey> keys() {
+        return Stream.concat(Stream.ofNullable(oldKey), Stream.ofNullable(staysPut() ? null : newKey));
     }
 
     /** What the other side has changed between the two is no part of the result. */
     RowChange then(RowChange later) {
-        if (!later.isUpdate() || after == null) {
-            return new RowChange(
-                    shared, key, before, later.after, later.after == null ? formerKey : later.formerKey, true);
-        }
         return with(
-                before == null ? null : with(after, before).appliedTo(later.before),
-                later.appliedTo(appliedTo(later.before)));
+                before == null ? null : reversed().appliedTo(later.before), later.appliedTo(appliedTo(later.before)));
     }
 
     RowChange with(@Nullable List<Value> otherBefore, @Nullable List<Value> otherAfter) {
-        return new RowChange(shared, key, otherBefore, otherAfter, formerKey, isReplacement);
+        return new RowChange(shared, otherBefore, otherAfter);
     }
 
-    RowChange from(@Nullable RowKey other) {
-        return new RowChange(shared, key, before, after, other, isReplacement);
+    RowChange reversed() {
+        return new RowChange(shared, after, before, newKey, oldKey);
     }
 
-    /** A replacement as an update. */
-    RowChange inPlace() {
-        return new RowChange(shared, key, before, after, formerKey, false);
-    }
-
-    /** A replacement as a delete and an insert. */
-    Stream<RowChange> halves() {
-        return isReplacement
-                ? Stream.of(new RowChange(shared, key, before, null), new RowChange(shared, key, null, after))
-                : Stream.of(this);
+    /** The same change of a row that has got this key meanwhile. */
+    RowChange from(RowKey key) {
+        if (key.equals(oldKey)) {
+            return this;
+        }
+        List<Value> moved = shared.withKey(Objects.requireNonNull(before), key.values());
+        return with(moved, appliedTo(moved));
     }
 
     boolean isUpdate() {
-        return before != null && after != null && !isReplacement;
+        return before != null && after != null;
+    }
+
+    /** Whether it is an update that leaves the key as it is. */
+    boolean staysPut() {
+        return oldKey != null && oldKey.equals(newKey);
+    }
+
+    boolean isMove() {
+        return isUpdate() && !staysPut();
     }
 
     /** Whether it gives a placeholder an id. */
@@ -99,13 +91,13 @@ record RowChange(
     }
 
     boolean isEmpty() {
-        return !isReplacement && Objects.equals(before, after);
+        return Objects.equals(before, after);
     }
 
     /** None, unless it is an update. */
     List<Integer> changedColumns() {
         List<Integer> columns = new ArrayList<>();
-        if (before != null && after != null && !isReplacement) {
+        if (before != null && after != null) {
             for (int i = 0; i < after.size(); i++) {
                 if (!after.get(i).equals(before.get(i))) {
                     columns.add(i);
@@ -115,20 +107,24 @@ record RowChange(
         return columns;
     }
 
+    /** The primary keys that the row refers to now, and did not before. */
+    List<RowKey> newParents() {
+        List<RowKey> parents = new ArrayList<>();
+        for (Table.ForeignKey reference : shared.naming().references()) {
+            if (after != null && (before == null || !SharedTable.agree(before, after, reference.columns()))) {
+                parents.add(new RowKey(reference.parent(), SharedTable.pick(after, reference.columns())));
+            }
+        }
+        return parents;
+    }
+
     /** An update sets only the cells that it changes, and brings no row back. */
     @Nullable
     List<Value> appliedTo(@Nullable List<Value> row) {
-        if (before == null || after == null || isReplacement) {
+        if (before == null || after == null) {
             return after;
         }
-        if (row == null) {
-            return null;
-        }
-        List<Value> changed = new ArrayList<>(row);
-        for (int column : changedColumns()) {
-            changed.set(column, after.get(column));
-        }
-        return changed;
+        return row == null ? null : SharedTable.withCells(row, changedColumns(), after);
     }
 
     /** In rows. */

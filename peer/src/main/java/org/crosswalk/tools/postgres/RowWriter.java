@@ -1,14 +1,14 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class RowWriter implements RefusedTransactions.Side {
     /** Far below the default deadlock_timeout, so that in a deadlock the application goes on. */
     private static final Duration LOCK_TIMEOUT = Duration.ofMillis(100);
+
+    /** PostgreSQL takes its rows back from an attach that has frozen while it had them locked. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
+
+    /** A UNIQUE or EXCLUDE rule that is broken halfway through a statement, and a column that is GENERATED ALWAYS. */
+    private static final Set<String> OBSTACLES_TO_AN_UPDATE = Set.of("23505", "23P01", "428C9");
 
     /** An application has a lock that is needed. Nothing has been written. */
     static final class BusyException extends SQLException {
@@ -48,11 +54,25 @@ final class RowWriter implements RefusedTransactions.Side {
         foreignKeys = new ForeignKeys(session, installation);
     }
 
-    /** Once the rows are locked and the log is read to its end, they are equal to their bases. */
+    /** Whether the bases have commits that are neither sent nor held. */
+    boolean hasTakenCommits() {
+        return !capture.waiting().isEmpty();
+    }
+
     @Override
-    public Optional<String> apply(UUID id, Collection<RowChange> all) throws SQLException, IOException {
-        List<RowChange> changes =
-                all.stream().filter(change -> !change.isEmpty()).toList();
+    public Optional<String> apply(UUID id, Changes arrival) throws SQLException, IOException {
+        session.run("SET LOCAL idle_in_transaction_session_timeout = " + LONGEST_SILENCE.toMillis());
+        return apply(arrival, false);
+    }
+
+    /** For the differences that a comparison has found, which may take a row with a new key for two. */
+    Optional<String> applyCompared(Changes arrival) throws SQLException, IOException {
+        return apply(arrival, true);
+    }
+
+    /** Once the rows are locked and the log is read to its end, they are equal to their bases. */
+    private Optional<String> apply(Changes arrival, boolean isCompared) throws SQLException, IOException {
+        List<RowChange> changes = arrival.list();
         for (RowChange change : changes) {
             List<Integer> lacking = Placeholders.lackingIds(change.shared(), change.after());
             if (!lacking.isEmpty()) {
@@ -63,114 +83,126 @@ final class RowWriter implements RefusedTransactions.Side {
         }
         session.mark(installation.ownMark());
         session.run("SET LOCAL lock_timeout = " + LOCK_TIMEOUT.toMillis());
-        Optional<String> refusal = attempt(() -> lock(changes));
-        if (refusal.isPresent()) {
-            return refusal;
+        Set<RowKey> locked = new HashSet<>();
+        while (true) {
+            Crossing crossing = Crossing.ofArrival(arrival, List.of(heldCommits, capture));
+            if (!locked.addAll(crossing.onward().keys())) {
+                Optional<String> refusal = attempt(() -> write(crossing.onward(), isCompared));
+                if (refusal.isEmpty()) {
+                    crossing.conclude();
+                    var _ = new Outbox(session, installation).orphan(UUID.randomUUID(), crossing.orphans());
+                }
+                return refusal;
+            }
+            Optional<String> refusal = attempt(() -> lock(crossing.onward().keys()));
+            if (refusal.isPresent()) {
+                return refusal;
+            }
+            capture.takeMore();
         }
-        capture.takeMore();
-        return attempt(() -> write(changes));
     }
 
     private Optional<String> attempt(Session.Work<IOException> work) throws SQLException, IOException {
         try {
             return session.attempt(work).map(SQLException::getMessage);
         } catch (SQLException e) {
-            throw Set.of("55P03", "40P01").contains(String.valueOf(e.getSQLState())) ? new BusyException() : e;
+            throw Session.isAboutALock(e) ? new BusyException() : e;
         }
     }
 
-    private void lock(List<RowChange> changes) throws SQLException {
-        for (List<RowChange> some : RowChange.byTable(changes)) {
-            SharedTable shared = some.getFirst().shared();
+    /** The lock of a table keeps out new rules and columns too. */
+    private void lock(Set<RowKey> keys) throws SQLException {
+        for (var some : RowKey.byTable(keys).entrySet()) {
+            SharedTable shared = installation.table(some.getKey());
             session.runFor(
-                    keys(some),
-                    "SELECT FROM %s t JOIN %s ON %s FOR NO KEY UPDATE OF t"
+                    some.getValue(),
+                    "LOCK %1$s IN ROW EXCLUSIVE MODE; SELECT FROM %1$s t JOIN %2$s ON %3$s FOR NO KEY UPDATE OF t"
                             .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()));
         }
     }
 
-    private void write(List<RowChange> arrivals) throws SQLException, IOException {
-        var base = session.findInBases(installation, Lists.transform(arrivals, RowChange::key));
-        Map<String, String> defaults = new HashMap<>();
+    private void write(Changes arrivals, boolean isCompared) throws SQLException, IOException {
+        var base = session.findInBases(installation, arrivals.keys());
+        Map<String, Value> defaults = new HashMap<>();
         List<RowChange> changes = new ArrayList<>();
-        for (RowChange arrival : arrivals) {
-            List<Value> present = base.get(arrival.key());
-            RowChange change = arrival.with(present, arrival.appliedTo(present));
-            change = keeping(heldCommits.changeOf(arrival.key()), change);
-            change = keeping(capture.unsent(arrival.key()), change);
-            List<Value> row = change.after();
+        for (RowChange arrival : arrivals.list()) {
+            List<Value> present = base.get(arrival.oldKey());
+            List<Value> row = arrival.appliedTo(present);
             changes.add(
-                    change.with(present, row == null ? null : withDefaults(arrival.shared(), present, row, defaults)));
+                    arrival.with(present, row == null ? null : withDefaults(arrival.shared(), present, row, defaults)));
         }
         changes.removeIf(RowChange::isEmpty);
-        session.writeBases(changes);
         for (List<RowChange> some : RowChange.byTable(changes)) {
             SharedTable shared = some.getFirst().shared();
-            requireSameKeys(shared, some);
-            unshared.save(shared, some);
-            writeTable(shared, some);
-            unshared.restore(shared, some);
+            session.requireSameSpelling(
+                    shared,
+                    some.stream()
+                            .filter(change -> !change.staysPut())
+                            .map(RowChange::newKey)
+                            .filter(Objects::nonNull)
+                            .toList());
+            unshared.save(shared, some, isCompared);
+            Map<List<Value>, String> returning = unshared.takeBack(shared, some);
+            session.inZoneOfApplications(() -> writeTable(
+                    shared,
+                    some.stream()
+                            .filter(change -> !returning.containsKey(change.after()))
+                            .toList()));
+            unshared.insert(shared, returning);
+            session.writeBases(some);
+            respellBase(shared, some);
         }
         foreignKeys.check(changes);
     }
 
-    /** An arrival with what an application's change has left in PostgreSQL. An update does not pass to another row under its key. */
-    private static RowChange keeping(@Nullable RowChange own, RowChange arrival) {
-        if (own == null || (own.isUpdate() && arrival.isReplacement())) {
-            return arrival;
-        }
-        return arrival.inPlace()
-                .with(arrival.before(), own.isUpdate() ? own.appliedTo(arrival.after()) : arrival.before());
-    }
-
     /** A default such as now() stands in for a placeholder once, and then stays. */
     private List<Value> withDefaults(
-            SharedTable shared, @Nullable List<Value> present, List<Value> row, Map<String, String> evaluated)
+            SharedTable shared, @Nullable List<Value> present, List<Value> row, Map<String, Value> evaluated)
             throws SQLException {
         List<Value> full = new ArrayList<>(row);
         for (int i = 0; i < row.size(); i++) {
             if (row.get(i) instanceof Value.Null
                     && shared.table().columns().get(i).notNull()
                     && shared.columns().get(i).generator() instanceof String generator) {
-                if (present == null && !evaluated.containsKey(generator)) {
-                    evaluated.put(generator, session.evaluate(generator, 1).getFirst());
-                }
+                String typed = generator + shared.columns().get(i).type();
+                Value value = present != null ? present.get(i) : evaluated.get(typed);
                 full.set(
                         i,
-                        present != null
-                                ? present.get(i)
-                                : shared.value(
-                                        i,
-                                        shared.table().isByClock(i)
-                                                ? evaluated.get(generator)
-                                                : evaluated.remove(generator)));
+                        value != null ? value : session.evaluate(shared, i, 1).getFirst());
+                if (present == null && shared.table().isByClock(i)) {
+                    evaluated.put(typed, full.get(i));
+                }
             }
         }
         return full;
     }
 
-    private void requireSameKeys(SharedTable shared, List<RowChange> changes) throws SQLException {
-        List<RowChange> inserts = changes.stream()
-                .filter(change -> change.before() == null
-                        && !change.key().values().stream().allMatch(Value.Int.class::isInstance))
+    /** Where the base has texts, it must have them as the table spells them. */
+    private void respellBase(SharedTable shared, List<RowChange> changes) throws SQLException {
+        List<Integer> texts = shared.all().stream()
+                .filter(i ->
+                        shared.columns().get(i).isTextInBase() && !shared.key().contains(i))
                 .toList();
-        var stored = session.find(shared, keys(inserts));
-        for (RowChange insert : inserts) {
-            if (!stored.containsKey(insert.key())) {
-                throw new SQLException(
-                        "PostgreSQL would spell the key of " + shared.describe(insert.key()) + " otherwise", "22000");
-            }
+        if (!texts.isEmpty()) {
+            Changes written = Changes.of(changes);
+            List<RowChange> respelt = new ArrayList<>();
+            session.findIn(_ -> shared, written.keys()).forEach((key, row) -> {
+                if (written.to(key) instanceof RowChange change && change.after() != null) {
+                    respelt.add(change.with(change.after(), SharedTable.withCells(change.after(), texts, row)));
+                }
+            });
+            session.writeBases(respelt);
         }
     }
 
     /** PostgreSQL checks UNIQUE row by row, so rows that exchange values are taken out and put back, with their unshared columns. */
     private void writeTable(SharedTable shared, List<RowChange> changes) throws SQLException {
-        Optional<SQLException> refusal = session.attempt(() -> session.write(shared, shared.name(), changes));
+        Optional<SQLException> refusal = session.attempt(() -> session.write(shared, changes));
         if (refusal.isEmpty()) {
             return;
         }
         List<RowChange> updates = changes.stream().filter(RowChange::isUpdate).toList();
-        if (!"23505".equals(refusal.get().getSQLState()) || updates.isEmpty()) {
+        if (!OBSTACLES_TO_AN_UPDATE.contains(String.valueOf(refusal.get().getSQLState())) || updates.isEmpty()) {
             throw refusal.get();
         }
         session.run("CREATE TABLE pg_temp.moved (LIKE " + shared.name() + ")");
@@ -178,11 +210,9 @@ final class RowWriter implements RefusedTransactions.Side {
                 keys(updates),
                 "WITH gone AS (DELETE FROM %s t USING %s WHERE %s RETURNING t.*) INSERT INTO pg_temp.moved TABLE gone"
                         .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()));
-        session.write(shared, "pg_temp.moved", updates);
+        session.write(shared.with("pg_temp.moved", shared.columns()), updates);
         session.write(
-                shared,
-                shared.name(),
-                changes.stream().filter(change -> !change.isUpdate()).toList());
+                shared, changes.stream().filter(change -> !change.isUpdate()).toList());
         String columns = session.texts("""
                 SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
                 WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''""", shared.oid()).getFirst();

@@ -1,7 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,9 +7,9 @@ import java.util.UUID;
 import org.crosswalk.host.client.ApiException;
 
 /** Commits the outbox at the peer, in order. */
-record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, Reporter reporter) {
+record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter) {
     /** Afterwards each commit is sent or held. A hold may have got through just before a crash, so the holds come before new commits. */
-    void send() throws SQLException, IOException {
+    void send() throws SQLException, IOException, InterruptedException {
         List<Outbox.Batch> batches = outbox.unsent();
         long total = batches.stream().mapToLong(Outbox.Batch::rows).sum();
         long done = 0;
@@ -20,15 +18,15 @@ record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, Repor
         }
         for (Outbox.Batch batch : batches) {
             if (!batch.wasSent() && holds.isDue()) {
-                holds.retry(writer::apply);
+                holds.retry(writer::sendWhole);
             }
-            send(batch.id(), batch.wasSent());
+            send(batch);
             done += batch.rows();
             reporter.progress("Sending to the peer", done, total);
         }
         boolean isInParts = outbox.isInParts();
         if (isInParts || holds.isDue()) {
-            holds.retry(writer::apply);
+            holds.retry(writer::sendWhole);
         }
         if (isInParts) {
             writer.endParts();
@@ -38,34 +36,32 @@ record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, Repor
     }
 
     /** One that is sent again is older than the holds, and so replaces none of their values. */
-    private void send(UUID id, boolean wasSent) throws SQLException, IOException {
-        List<List<RowChange>> commits = outbox.commits(id);
-        boolean isOneCommit = commits.size() == 1;
+    private void send(Outbox.Batch batch) throws SQLException, IOException, InterruptedException {
+        UUID id = batch.id();
+        List<Changes> commits = outbox.commits(id);
         boolean isSettled;
         try {
-            isSettled = (wasSent
-                            && writer.apply(
-                                            id,
-                                            RowChange.net(Iterables.concat(commits))
-                                                    .values())
+            isSettled = (batch.wasSent()
+                            && writer.enter(id, oldNews.leftOutOf(Changes.inTurn(commits), batch))
                                     .isEmpty())
-                    || holds.settle(id, commits, (_, changes) -> writer.applyNew(id, changes, isOneCommit));
+                    || holds.settle(
+                            id, commits, (_, changes) -> writer.send(id, changes, oldNews.leftOutOf(changes, batch)));
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;
             }
-            if (isOneCommit) {
-                commits = Lists.partition(commits.getFirst(), 1);
+            commits = commits.size() == 1 ? commits.getFirst().pieces(outbox.installation()) : commits;
+            if (batch.source() != Outbox.Source.FIRST_COPY) {
                 outbox.setInParts(true);
                 writer.beginParts();
             }
-            isSettled = commits.size() == 1 && holds.settle(id, commits, writer::apply);
+            isSettled = commits.size() == 1 && holds.settle(id, commits, writer::sendWhole);
         }
-        List<UUID> halves = isSettled ? List.of() : outbox.split(id, commits);
+        List<Outbox.Batch> halves = isSettled ? List.of() : outbox.split(batch, commits);
         outbox.dropUnlessSent(id);
         outbox.session().commit();
-        for (UUID half : halves) {
-            send(half, wasSent);
+        for (Outbox.Batch half : halves) {
+            send(half);
         }
     }
 }

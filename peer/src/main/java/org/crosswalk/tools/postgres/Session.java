@@ -1,5 +1,7 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -7,10 +9,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
@@ -19,6 +26,22 @@ import org.jspecify.annotations.Nullable;
 /** A connection that commits only when told to, and passes many rows to one statement. */
 final class Session implements AutoCloseable {
     static final int ROWS_A_FETCH = 2_000;
+    private static final Pattern NUL = Pattern.compile("\\x00");
+    private static final Pattern NOT_ASCII = Pattern.compile("[^\\x01-\\x7f]");
+
+    /** A value is spelt in one way, and no limit that is meant for applications ends a session. Some versions lack some of the limits. */
+    static final String SETTINGS = """
+            SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+            SELECT set_config(name, '0', false) FROM pg_settings
+            WHERE name IN ('statement_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
+            """;
+
+    /** The driver replaces the session's zone with its own. The server's can then be told only from that of its log. */
+    private static final String ZONE = """
+            SELECT coalesce((SELECT substr(setting, 10) FROM pg_db_role_setting, unnest(setconfig) setting
+              WHERE setting LIKE 'TimeZone=%' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+                AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+              ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))""";
 
     interface Reader {
         void read(ResultSet row) throws SQLException;
@@ -33,16 +56,19 @@ final class Session implements AutoCloseable {
     }
 
     private final Connection connection;
+    private final boolean isUnicode;
+    private final String zone;
 
     Session(Database database) throws SQLException {
         // A comparison of large tables is silent for long.
         connection = database.connect(Map.of(
                 "binaryTransfer", "false", "prepareThreshold", "0", "socketTimeout", "0", "tcpKeepAlive", "true"));
         // With row_security off a policy is an error, where it would make rows look deleted.
-        run("""
-                SET TimeZone = 'UTC'; SET row_security = off; SET jit = off; SET random_page_cost = 1.1; SET synchronous_commit = on;
-                SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET cursor_tuple_fraction = 1;
+        run(SETTINGS + """
+                SET row_security = off; SET jit = off; SET random_page_cost = 1.1; SET synchronous_commit = on; SET cursor_tuple_fraction = 1;
                 SET default_transaction_isolation = 'read committed'""");
+        isUnicode = texts("SHOW server_encoding").contains("UTF8");
+        zone = texts(ZONE).getFirst();
         connection.setAutoCommit(false);
     }
 
@@ -98,9 +124,41 @@ final class Session implements AutoCloseable {
         return rows;
     }
 
-    /** Of a column's default. A NULL is an empty text. */
-    List<String> evaluate(String expression, int times) throws SQLException {
-        return texts("SELECT concat(" + expression + ") FROM generate_series(1, ?)", times);
+    /** Defaults such as now() are to give what they give to applications. After a failure the caller rolls back. */
+    <E extends Exception> void inZoneOfApplications(Work<E> work) throws SQLException, E {
+        run("SELECT set_config('TimeZone', ?, true)", zone);
+        work.run();
+        run("SET LOCAL TimeZone = 'UTC'");
+    }
+
+    /** A column's default, so many times. A NULL is an empty text. */
+    List<Value> evaluate(SharedTable shared, int position, int times) throws SQLException {
+        SharedTable.Column column = shared.columns().get(position);
+        String value = "(%s)::%s%s"
+                .formatted(
+                        column.generator(),
+                        column.type(),
+                        column.castType().equals("timestamp with time zone") ? " AT TIME ZONE 'UTC'" : "");
+        List<Value> values = new ArrayList<>();
+        inZoneOfApplications(() -> read(
+                "SELECT concat(" + value + ") FROM generate_series(1, ?)",
+                row -> values.add(shared.value(position, row.getString(1))),
+                times));
+        return values;
+    }
+
+    String json(List<Changes> commits) {
+        return storable(ChangeJson.write(Lists.transform(commits, Changes::list)));
+    }
+
+    /** With the escapes of JSON for what the database's encoding may lack. */
+    String storable(String text) {
+        return (isUnicode ? NUL : NOT_ASCII)
+                .matcher(text)
+                .replaceAll(found -> "\\\\u%04x".formatted((int) found.group().charAt(0))
+                        + (found.group().length() > 1
+                                ? "\\\\u%04x".formatted((int) found.group().charAt(1))
+                                : ""));
     }
 
     /** Puts a mark in the log, with this transaction. */
@@ -108,12 +166,11 @@ final class Session implements AutoCloseable {
         run("SELECT pg_logical_emit_message(true, ?, '')", mark);
     }
 
-    /** Whether a value or a row is at fault, and not the connection or the statement. */
-    static boolean isRefusal(SQLException e) {
-        return String.valueOf(e.getSQLState()).matches("(22|23|54|P0).*");
+    static boolean isAboutALock(SQLException e) {
+        return Set.of("55P03", "40P01").contains(String.valueOf(e.getSQLState()));
     }
 
-    /** Takes the work back if it fails, and gives a refusal where it throws any other failure. */
+    /** Takes the work back if it fails. Any failure that the session outlives is a refusal, but for a lock that could not be had. */
     <E extends Exception> Optional<SQLException> attempt(Work<E> work) throws SQLException, E {
         run("SAVEPOINT attempt");
         try {
@@ -122,7 +179,7 @@ final class Session implements AutoCloseable {
             return Optional.empty();
         } catch (SQLException e) {
             run("ROLLBACK TO attempt; RELEASE attempt");
-            if (!isRefusal(e)) {
+            if (isAboutALock(e)) {
                 throw e;
             }
             return Optional.of(e);
@@ -150,24 +207,53 @@ final class Session implements AutoCloseable {
                 .toArray();
     }
 
-    /** A key that does not fit its columns finds nothing. */
     Map<RowKey, List<Value>> findInBases(Installation installation, Collection<RowKey> keys) throws SQLException {
+        return findIn(name -> installation.table(name).asBase(), keys);
+    }
+
+    /** A key that does not fit its columns finds nothing. */
+    Map<RowKey, List<Value>> findIn(Function<String, SharedTable> tables, Collection<RowKey> keys) throws SQLException {
         Map<RowKey, List<Value>> found = new HashMap<>();
         for (var table : RowKey.byTable(keys).entrySet()) {
-            var _ = attemptEach(table.getValue(), some -> found.putAll(find(installation.table(table.getKey()), some)));
+            var _ = attemptEach(table.getValue(), some -> found.putAll(find(tables.apply(table.getKey()), some)));
         }
         return found;
     }
 
-    /** The rows of a base that have these keys. */
-    Map<RowKey, List<Value>> find(SharedTable shared, List<List<Value>> keys) throws SQLException {
+    /** Refuses a key that PostgreSQL would not give back as it is, since the two sides would then know the row by different keys. */
+    void requireSameSpelling(SharedTable shared, List<RowKey> keys) throws SQLException {
+        if (keys.isEmpty()
+                || shared.key().stream().noneMatch(i -> shared.columns().get(i).respells())) {
+            return;
+        }
+        Set<RowKey> respelt = new HashSet<>(keys);
+        read(
+                "SELECT "
+                        + shared.all().stream()
+                                .map(i -> shared.key().contains(i)
+                                        ? shared.columns().get(i).name() + "::"
+                                                + shared.columns().get(i).type()
+                                        : "NULL")
+                                .collect(Collectors.joining(", "))
+                        + " FROM " + shared.given(shared.key()),
+                row -> respelt.remove(shared.keyOf(Objects.requireNonNull(shared.row(row, 0)))),
+                arrays(Lists.transform(keys, RowKey::values)));
+        if (!respelt.isEmpty()) {
+            throw new SQLException(
+                    "PostgreSQL would spell the key of "
+                            + shared.describe(respelt.iterator().next()) + " otherwise",
+                    "22000");
+        }
+    }
+
+    private Map<RowKey, List<Value>> find(SharedTable shared, List<List<Value>> keys) throws SQLException {
         Map<RowKey, List<Value>> found = new HashMap<>();
         if (!keys.isEmpty()) {
             read(
                     "SELECT %s FROM %s t JOIN %s ON %s"
                             .formatted(
                                     shared.each(shared.all(), "t.#", ", "),
-                                    shared.base(),
+                                    shared.name(),
                                     shared.given(shared.key()),
                                     shared.sameKey()),
                     result -> {
@@ -181,49 +267,76 @@ final class Session implements AutoCloseable {
 
     void writeBases(Collection<RowChange> changes) throws SQLException {
         for (List<RowChange> some : RowChange.byTable(changes)) {
-            write(some.getFirst().shared(), some.getFirst().shared().base(), some);
+            // A base has no other columns to keep, so no row has to wait for the key of another.
+            write(
+                    some.getFirst().shared().asBase(),
+                    some.stream()
+                            .flatMap(change -> change.isMove()
+                                    ? Stream.of(change.with(change.before(), null), change.with(null, change.after()))
+                                    : Stream.of(change))
+                            .toList());
         }
     }
 
-    /** Deletes, updates and then inserts, so that a row can take a unique value from one that goes. Each row has one change. */
-    void write(SharedTable shared, String relation, List<RowChange> changes) throws SQLException {
+    /** Deletes, updates, moves and then inserts, so that a row can take a key or a unique value from one that goes. */
+    void write(SharedTable shared, List<RowChange> changes) throws SQLException {
         List<List<Value>> deleted = new ArrayList<>();
-        Map<List<Integer>, List<List<Value>>> updated = new HashMap<>();
+        Map<List<Integer>, List<RowChange>> updated = new HashMap<>();
+        List<RowChange> moved = new ArrayList<>();
         List<List<Value>> inserted = new ArrayList<>();
-        for (RowChange change : changes.stream()
-                .filter(change -> !change.isEmpty())
-                .flatMap(RowChange::halves)
-                .toList()) {
+        for (RowChange change : Iterables.filter(changes, change -> !change.isEmpty())) {
             if (change.after() == null) {
                 deleted.add(change.key().values());
             } else if (change.before() == null) {
                 inserted.add(change.after());
+            } else if (change.isMove()) {
+                moved.add(change);
             } else {
                 updated.computeIfAbsent(change.changedColumns(), _ -> new ArrayList<>())
-                        .add(change.after());
+                        .add(change);
             }
         }
-        runFor(
-                deleted,
-                "DELETE FROM %s t USING %s WHERE %s".formatted(relation, shared.given(shared.key()), shared.sameKey()));
+        delete(shared, deleted);
         for (var alike : updated.entrySet()) {
-            List<Integer> columns = Stream.concat(shared.key().stream(), alike.getKey().stream())
-                    .toList();
-            runFor(
-                    alike.getValue().stream()
-                            .map(row -> SharedTable.pick(row, columns))
-                            .toList(),
-                    "UPDATE %s t SET %s FROM %s WHERE %s"
-                            .formatted(
-                                    relation,
-                                    shared.each(alike.getKey(), "# = v.#", ", "),
-                                    shared.given(columns),
-                                    shared.sameKey()));
+            update(shared, alike.getKey(), alike.getValue());
         }
+        // In one statement, which finds no row under a key that it has just given.
+        update(
+                shared,
+                moved.stream()
+                        .flatMap(move -> move.changedColumns().stream())
+                        .distinct()
+                        .toList(),
+                moved);
         runFor(
                 inserted,
                 "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT * FROM %s"
-                        .formatted(relation, shared.names(shared.all()), shared.given(shared.all())));
+                        .formatted(shared.name(), shared.names(shared.all()), shared.given(shared.all())));
+    }
+
+    void delete(SharedTable shared, List<List<Value>> keys) throws SQLException {
+        runFor(
+                keys,
+                "DELETE FROM %s t USING %s WHERE %s"
+                        .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()));
+    }
+
+    private void update(SharedTable shared, List<Integer> columns, List<RowChange> changes) throws SQLException {
+        runFor(
+                changes.stream()
+                        .map(change -> Stream.concat(
+                                        change.key().values().stream(),
+                                        SharedTable.pick(Objects.requireNonNull(change.after()), columns).stream())
+                                .toList())
+                        .toList(),
+                "UPDATE %s t SET %s FROM %s WHERE %s"
+                        .formatted(
+                                shared.name(),
+                                columns.stream()
+                                        .map(i -> shared.columns().get(i).name() + " = v." + SharedTable.newName(i))
+                                        .collect(Collectors.joining(", ")),
+                                shared.given(shared.key(), columns),
+                                shared.sameKey()));
     }
 
     void runFor(List<List<Value>> rows, String sql) throws SQLException {

@@ -2,14 +2,17 @@ package org.crosswalk.tools.postgres;
 
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -27,36 +30,71 @@ import org.jspecify.annotations.Nullable;
  * @param name quoted, with its schema
  * @param columns in the peer's order
  */
-record SharedTable(Table table, long oid, String name, List<Column> columns) {
+record SharedTable(Table table, long oid, String name, List<Column> columns, Naming naming) {
     /** The types in which PostgreSQL spells a value just as it came. */
-    private static final Pattern EXACT_TYPES =
-            Pattern.compile("smallint|integer|bigint|boolean|date|text|(numeric|character varying|timestamp with).*");
+    private static final Pattern EXACT_TYPES = Pattern.compile(
+            "smallint|integer|bigint|double precision|boolean|date|text|timestamp with.*|(numeric|character varying).*");
 
     private static final int CHARS_OF_A_SHORT_TEXT = 200;
 
     /**
+     * @param name quoted
      * @param castType without a size, since a cast would cut what an assignment refuses
      * @param generator its default, if that is not a constant
-     * @param isExact PostgreSQL neither spells its values otherwise than the peer, nor makes any up
+     * @param isTextInBase the base has its values as texts, which no change of the applications' types can reach
      */
     record Column(
+            String bareName,
             String name,
             String type,
             String castType,
             @Nullable String generator,
-            boolean isExact) {
-        Column(String name, String type, String castType, @Nullable String generator) {
-            this(
-                    name,
-                    type,
-                    castType,
-                    generator,
-                    generator == null && EXACT_TYPES.matcher(type).matches());
+            boolean isTextInBase,
+            boolean isPartitionKey) {
+        /** Whether PostgreSQL may spell a value otherwise than it came. */
+        boolean respells() {
+            return !EXACT_TYPES.matcher(type).matches();
         }
+
+        Column asTextInBase() {
+            return new Column(bareName, name, type, castType, generator, true, isPartitionKey);
+        }
+
+        /** Of a text. The peer's times are in UTC, whatever the session's zone. */
+        String cast(String text) {
+            return castType.equals("timestamp with time zone")
+                    ? "(" + text + "::timestamp AT TIME ZONE 'UTC')"
+                    : text + "::" + castType;
+        }
+    }
+
+    /** Its base, as a table to read and write. */
+    SharedTable asBase() {
+        return likeBase(base());
+    }
+
+    /** Another table with the columns of its base. */
+    SharedTable likeBase(String relation) {
+        return with(
+                relation,
+                columns.stream()
+                        .map(column -> column.isTextInBase
+                                ? new Column(
+                                        column.bareName, column.name, "text", "text", column.generator, true, false)
+                                : column)
+                        .toList());
+    }
+
+    SharedTable with(String relation, List<Column> others) {
+        return new SharedTable(table, oid, relation, others, naming);
     }
 
     /** The table of the rows as they were when last exchanged. */
     String base() {
+        return baseOf(table);
+    }
+
+    static String baseOf(Table table) {
         return "crosswalk.\"_" + table.stored().name().replace("\"", "\"\"") + "\"";
     }
 
@@ -76,6 +114,24 @@ record SharedTable(Table table, long oid, String name, List<Column> columns) {
         return positions.stream().map(row::get).toList();
     }
 
+    static boolean agree(List<Value> row, List<Value> other, List<Integer> positions) {
+        return positions.stream().allMatch(i -> row.get(i).equals(other.get(i)));
+    }
+
+    static List<Value> withCells(List<Value> row, List<Integer> positions, List<Value> source) {
+        List<Value> changed = new ArrayList<>(row);
+        positions.forEach(i -> changed.set(i, source.get(i)));
+        return changed;
+    }
+
+    List<Value> withKey(List<Value> row, List<Value> key) {
+        List<Value> moved = new ArrayList<>(row);
+        for (int i = 0; i < key.size(); i++) {
+            moved.set(key().get(i), key.get(i));
+        }
+        return moved;
+    }
+
     static Map<Integer, Value> cells(List<Value> row, IntPredicate isWanted) {
         Map<Integer, Value> cells = new LinkedHashMap<>();
         IntStream.range(0, row.size()).filter(isWanted).forEach(column -> cells.put(column, row.get(column)));
@@ -84,7 +140,8 @@ record SharedTable(Table table, long oid, String name, List<Column> columns) {
 
     /** Whether the peer can recognise a row by this value. An empty text may stand in for a placeholder. */
     boolean tellsRowsApart(int column, Value value) {
-        return columns.get(column).isExact()
+        return !columns.get(column).respells()
+                && columns.get(column).generator() == null
                 && !key().contains(column)
                 && !(value instanceof Value.Text(String text)
                         && (text.isEmpty() || text.length() > CHARS_OF_A_SHORT_TEXT));
@@ -112,14 +169,24 @@ record SharedTable(Table table, long oid, String name, List<Column> columns) {
 
     /** A relation {@code v} of these columns, which takes an array of texts for each. */
     String given(List<Integer> positions) {
+        return given(positions, List.of());
+    }
+
+    /** The same with further columns, each of which is called "new" and its position. */
+    String given(List<Integer> positions, List<Integer> further) {
+        List<String> fields = new ArrayList<>();
+        positions.forEach(i -> fields.add(columns.get(i).cast("c" + fields.size()) + " AS "
+                + columns.get(i).name()));
+        further.forEach(i -> fields.add(columns.get(i).cast("c" + fields.size()) + " AS " + newName(i)));
         return "(SELECT %s FROM unnest(%s) u (%s)) v"
                 .formatted(
-                        positions.stream()
-                                .map(columns::get)
-                                .map(column -> column.name() + "::" + column.castType())
-                                .collect(Collectors.joining(", ")),
-                        each(positions, "?::text[]", ", "),
-                        names(positions));
+                        String.join(", ", fields),
+                        String.join(", ", Collections.nCopies(fields.size(), "?::text[]")),
+                        IntStream.range(0, fields.size()).mapToObj(i -> "c" + i).collect(Collectors.joining(", ")));
+    }
+
+    static String newName(int position) {
+        return "\"new " + position + "\"";
     }
 
     /** The row that starts after so many columns of a result, or null if an outer join found none. */
@@ -139,25 +206,37 @@ record SharedTable(Table table, long oid, String name, List<Column> columns) {
         if (text == null) {
             return Value.NULL;
         }
-        Type type = table.columns().get(column).type();
+        boolean isPadded = columns.get(column).castType().equals("bpchar");
+        return parse(
+                table.columns().get(column).type(),
+                isPadded ? CharMatcher.is(' ').trimTrailingFrom(text) : text);
+    }
+
+    /** What the type cannot hold as it is, such as NaN or infinity, stays a text. That holds its commit. */
+    static Value parse(Type type, String text) {
         try {
             return type.fitOrKeep(
                     switch (type.kind()) {
-                        case INTEGER -> new Value.Int(Long.parseLong(text));
-                        case REAL, DECIMAL -> new Value.Decimal(new BigDecimal(text));
-                        case BOOLEAN -> new Value.Bool(text.startsWith("t") || text.startsWith("T"));
+                        case INTEGER -> new Value.Int(new BigDecimal(text).longValueExact());
+                        case REAL -> new Value.Decimal(new BigDecimal(text));
+                        case DECIMAL ->
+                            new Value.Decimal(
+                                    type.size() == 0
+                                            ? new BigDecimal(text)
+                                            : new BigDecimal(text).setScale(type.scale(), RoundingMode.UNNECESSARY));
+                        case BOOLEAN ->
+                            switch (text.toLowerCase(Locale.ROOT)) {
+                                case "t", "true" -> new Value.Bool(true);
+                                case "f", "false" -> new Value.Bool(false);
+                                default -> throw new IllegalArgumentException();
+                            };
                         case DATE -> new Value.Date(LocalDate.parse(text));
                         case TIMESTAMP ->
                             new Value.Timestamp(
                                     LocalDateTime.parse(text.replace("+00", "").replace(' ', 'T')));
-                        case TEXT ->
-                            new Value.Text(
-                                    columns.get(column).castType().equals("bpchar")
-                                            ? CharMatcher.is(' ').trimTrailingFrom(text)
-                                            : text);
+                        case TEXT -> new Value.Text(text);
                     });
-        } catch (NumberFormatException | DateTimeParseException _) {
-            // Such as NaN or infinity. The peer refuses it, which holds its commit.
+        } catch (IllegalArgumentException | ArithmeticException | DateTimeParseException _) {
             return new Value.Text(text);
         }
     }

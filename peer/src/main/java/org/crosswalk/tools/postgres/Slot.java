@@ -1,11 +1,14 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +25,24 @@ import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
-/** Reads the applications' commits from PostgreSQL's log, in the format of pgoutput. */
+/**
+ * Reads the applications' commits from PostgreSQL's log, in the format of pgoutput.
+ *
+ * <p>It never confirms a position in the stream. PostgreSQL may take any client that does for a synchronous standby, and then have all commits
+ * wait for it. So the stream is closed now and then, and the slot is advanced by a statement.
+ */
 final class Slot implements AutoCloseable {
+    /** A shutdown waits so long for a stream that nobody reads. */
+    private static final Duration SENDER_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration LEAST_TIME_TO_FREEING = Duration.ofSeconds(10);
+
+    /** Freeing reads the log again from the oldest open transaction on. */
+    private static final int PAUSE_OVER_WORK = 20;
+
+    /** @param id the same whenever it is read, also in a copy of the server's disk */
+    record Commit(UUID id, List<Write> writes) {}
+
     /**
      * @param oldKey null for an insert
      * @param row null for a delete. It has nulls for the long values that an update has left as they were
@@ -45,14 +65,24 @@ final class Slot implements AutoCloseable {
     private record Relation(SharedTable shared, List<Integer> positions) {}
 
     private final Installation installation;
-    private final Connection connection;
+    private final Database database;
+    private final Session marker;
     private final Map<Integer, Relation> relations = new HashMap<>();
+    private final Stopwatch unread = Stopwatch.createStarted();
+    private @Nullable Connection connection;
     private @Nullable PGReplicationStream stream;
+    private long nextFreeingNs = System.nanoTime();
     private long readLsn;
     private double weight;
 
-    Slot(Database database, Installation installation) throws SQLException {
+    /** @param marker a session that it may commit */
+    Slot(Database database, Installation installation, Session marker) {
+        this.database = database;
         this.installation = installation;
+        this.marker = marker;
+    }
+
+    private Connection connect() throws SQLException {
         connection = database.connect(Map.of(
                 "replication",
                 "database",
@@ -64,13 +94,30 @@ final class Slot implements AutoCloseable {
                 "0",
                 "tcpKeepAlive",
                 "true"));
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(Session.SETTINGS + "SET wal_sender_timeout = " + SENDER_TIMEOUT.toMillis());
+        }
+        return connection;
+    }
+
+    /** Returns when the server has noticed, or has had the time to. */
+    private void release() throws SQLException {
+        close();
+        Stopwatch waited = Stopwatch.createStarted();
+        while (waited.elapsed().compareTo(SENDER_TIMEOUT) < 0
+                && !marker.texts(
+                                "SELECT 1, pg_sleep(0.005) FROM pg_replication_slots WHERE slot_name = ? AND active",
+                                installation.slot())
+                        .isEmpty()) {}
+        marker.commit();
     }
 
     /** Makes the slot anew, and starts a transaction in the session that sees just the commits before it. */
     void create(Session session) throws SQLException {
+        release();
         drop(session, installation.slot());
         session.commit();
-        var made = connection
+        var made = connect()
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .createReplicationSlot()
@@ -80,7 +127,8 @@ final class Slot implements AutoCloseable {
                 .make();
         session.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
         session.run("SET TRANSACTION SNAPSHOT '" + made.getSnapshotName() + "'");
-        start(made.getConsistentPoint().asLong());
+        readLsn = made.getConsistentPoint().asLong();
+        close();
     }
 
     static void drop(Session session, String name) throws SQLException {
@@ -89,20 +137,40 @@ final class Slot implements AutoCloseable {
                 name);
     }
 
-    void start(long afterLsn) throws SQLException {
+    /** Tells whether the slot has all commits after this place. One that was advanced or made anew would start later, and not say so. */
+    boolean resume(long afterLsn) throws SQLException {
         readLsn = afterLsn;
-        try (Statement statement = connection.createStatement()) {
-            statement.execute("SET TimeZone = 'UTC'");
-            // Nothing reads the stream during a first copy.
-            statement.execute("SET wal_sender_timeout = 0");
+        release();
+        List<String> whole = marker.texts("""
+                SELECT 1 FROM pg_replication_slots r WHERE slot_name = ? AND plugin = 'pgoutput' AND wal_status <> 'lost'
+                  AND to_jsonb(r) ->> 'invalidation_reason' IS NULL AND confirmed_flush_lsn - '0/0' <= ?""", installation.slot(), afterLsn);
+        marker.commit();
+        return !whole.isEmpty();
+    }
+
+    private ByteBuffer read() throws SQLException {
+        ByteBuffer message = Objects.requireNonNull(stream).read();
+        if (message == null) {
+            throw new SQLException("PostgreSQL has ended the stream of its log", "08006");
         }
-        stream = connection
+        return message;
+    }
+
+    /** Unless it is open, and the server cannot have given up on it. */
+    private void open() throws SQLException {
+        if (stream != null && unread.elapsed().compareTo(SENDER_TIMEOUT.dividedBy(2)) < 0) {
+            return;
+        }
+        if (!resume(readLsn)) {
+            throw new GapException("the slot has lost some of the log");
+        }
+        stream = connect()
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .replicationStream()
                 .logical()
                 .withSlotName(installation.slot())
-                .withStartPosition(LogSequenceNumber.valueOf(afterLsn))
+                .withStartPosition(LogSequenceNumber.valueOf(readLsn))
                 .withSlotOption("proto_version", 1)
                 .withSlotOption("publication_names", "crosswalk")
                 .withSlotOption("messages", true)
@@ -121,27 +189,56 @@ final class Slot implements AutoCloseable {
         return weight;
     }
 
-    /** Frees the log of the commits that have been read. */
-    void confirm() {
-        Objects.requireNonNull(stream).setFlushedLSN(LogSequenceNumber.valueOf(readLsn));
+    boolean isDueToBeFreed() {
+        return System.nanoTime() - nextFreeingNs >= 0;
+    }
+
+    /** Frees the log of the commits that have been read. The caller has stored that place. */
+    void free() throws SQLException {
+        long startNs = System.nanoTime();
+        release();
+        marker.run("SELECT pg_replication_slot_advance(?, '0/0'::pg_lsn + ?::numeric)", installation.slot(), readLsn);
+        marker.commit();
+        nextFreeingNs = System.nanoTime()
+                + Math.max(LEAST_TIME_TO_FREEING.toNanos(), PAUSE_OVER_WORK * (System.nanoTime() - startNs));
+    }
+
+    /** Passes over all up to a mark, and gives the tables that were truncated. */
+    Set<Long> truncatedBefore(String mark) throws SQLException {
+        open();
+        Set<Long> tables = new HashSet<>();
+        while (true) {
+            ByteBuffer message = read();
+            byte kind = message.get();
+            if (kind == 'M' && string(skip(message, 1 + Long.BYTES)).equals(mark)) {
+                return tables;
+            }
+            if (kind == 'T') {
+                for (skip(message, Integer.BYTES + 1); message.hasRemaining(); ) {
+                    tables.add(Integer.toUnsignedLong(message.getInt()));
+                }
+            }
+        }
     }
 
     /** Waits for the next commit. It has no writes if {@code attach} made it, and is null if it carries this mark. */
     @Nullable
-    List<Write> next(String mark) throws SQLException {
+    Commit next(String mark) throws SQLException {
+        open();
         List<Write> writes = new ArrayList<>();
         Set<String> marks = new HashSet<>();
         weight = 0;
         while (true) {
-            ByteBuffer message = Objects.requireNonNull(stream).read();
-            if (message == null) {
-                throw new SQLException("PostgreSQL has ended the stream of its log", "08006");
-            }
+            ByteBuffer message = read();
             byte kind = message.get();
             switch (kind) {
                 case 'C' -> {
                     readLsn = skip(message, 1 + Long.BYTES).getLong();
-                    return marks.contains(mark) ? null : writes;
+                    unread.reset().start();
+                    String name = installation.ownMark() + " " + readLsn + " " + message.getLong();
+                    return marks.contains(mark)
+                            ? null
+                            : new Commit(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), writes);
                 }
                 case 'M' -> marks.add(string(skip(message, 1 + Long.BYTES)));
                 case 'R' -> readRelation(message);
@@ -169,7 +266,8 @@ final class Slot implements AutoCloseable {
                 var _ = string(message);
                 List<Integer> positions = new ArrayList<>();
                 for (int left = skip(message, 1).getShort(); left > 0; left--) {
-                    positions.add(shared.table().position(string(skip(message, 1))));
+                    positions.add(Lists.transform(shared.columns(), SharedTable.Column::bareName)
+                            .indexOf(string(skip(message, 1))));
                     skip(message, 2 * Integer.BYTES);
                 }
                 if (!positions.containsAll(shared.all())) {
@@ -226,6 +324,9 @@ final class Slot implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        connection.close();
+        stream = null;
+        if (connection != null) {
+            connection.close();
+        }
     }
 }

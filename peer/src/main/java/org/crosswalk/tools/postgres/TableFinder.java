@@ -4,30 +4,39 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 
 /** Finds a peer's tables in PostgreSQL's catalogue. Of several with one name, its schema.sql tells which is meant. */
-record TableFinder(Session session, Peer peer, String schemaText) {
-    private static final String TABLE = """
-            SELECT c.oid, format('%I.%I', nspname, relname),
-              CASE WHEN relreplident NOT IN ('d', 'f') THEN 'its REPLICA IDENTITY is neither DEFAULT nor FULL'
-                WHEN relkind = 'r' AND relhassubclass THEN 'other tables inherit from it'
-                WHEN row_security_active(c.oid) THEN 'a policy hides rows from this role, which needs BYPASSRLS'
-                WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'u', 'x') AND condeferrable)
-                  THEN 'it has a DEFERRABLE key, which PostgreSQL does not check for arriving rows' ELSE '' END,
-              lower(nspname || '_' || relname)
+record TableFinder(Session session, Peer peer, List<Mapping> mappings, String schemaText) {
+    /** With whether it is where shared tables are: in a schema that has one, or on the search path. */
+    private static final String TABLES = """
+            SELECT c.oid, format('%I.%I', nspname, relname), relname, nspname || '_' || relname,
+              pg_table_is_visible(c.oid) OR nspname IN (SELECT schemaname FROM pg_publication_tables WHERE pubname = 'crosswalk')
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-            WHERE relkind IN ('r', 'p') AND NOT relispartition AND nspname !~ '^(pg_|information_schema$|crosswalk$)'
-              AND ? IN (lower(relname), lower(nspname || '_' || relname))""";
+            WHERE relkind IN ('r', 'p') AND NOT relispartition AND nspname !~ '^(pg_|information_schema$|crosswalk$)'""";
+
+    /** Of a table or one of its partitions. */
+    private static final String OBSTACLES = """
+            SELECT CASE WHEN relreplident NOT IN ('d', 'f') THEN 'its REPLICA IDENTITY is neither DEFAULT nor FULL'
+                WHEN relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) THEN 'other tables inherit from it'
+                WHEN relkind = 'f' OR relkind = 'r' AND relpersistence <> 'p' THEN c.oid::regclass || ' is unlogged or foreign, so the log lacks its rows'
+                WHEN c.oid = root AND row_security_active(c.oid) THEN 'a policy hides rows from this role, which needs BYPASSRLS'
+                WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'u', 'x') AND condeferrable)
+                  THEN 'it has a DEFERRABLE key, which PostgreSQL does not check for arriving rows' END
+            FROM pg_class c, CAST(? AS oid) root WHERE c.oid = root OR c.oid IN (SELECT relid FROM pg_partition_tree(root))""";
 
     /** A domain is taken as its underlying type, so that a base has none of its rules. */
     private static final String COLUMNS = """
@@ -36,9 +45,12 @@ record TableFinder(Session session, Peer peer, String schemaText) {
               UNION SELECT num, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = type WHERE typtype = 'd')
             SELECT attname, quote_ident(attname), format_type(type, mod), format_type(type, -1),
               CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
-                ELSE pg_get_expr(adbin, adrelid) END,
-              EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey))
-            FROM pg_attribute JOIN typed ON num = attnum JOIN pg_type t ON t.oid = type AND typtype <> 'd'
+                ELSE coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)) END,
+              EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)),
+              t.typnamespace <> 'pg_catalog'::regnamespace,
+              attname IN (SELECT k.attname FROM pg_partition_tree(a.attrelid) JOIN pg_partitioned_table ON partrelid = relid
+                JOIN pg_attribute k ON k.attrelid = partrelid AND k.attnum = ANY (partattrs) WHERE partstrat <> 'h')
+            FROM pg_attribute a JOIN typed ON num = attnum JOIN pg_type t ON t.oid = type AND typtype <> 'd'
               LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
             WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''""";
 
@@ -52,8 +64,9 @@ record TableFinder(Session session, Peer peer, String schemaText) {
                 .map(this::parent)
                 .toList());
         SequencedMap<String, SharedTable> tables = new LinkedHashMap<>();
+        List<List<String>> all = session.rows(TABLES);
         for (Table table : order.depthFirstPostOrder(peer.tables().values())) {
-            tables.put(table.name(), find(table));
+            tables.put(table.name(), find(table, all));
         }
         return tables;
     }
@@ -62,37 +75,51 @@ record TableFinder(Session session, Peer peer, String schemaText) {
         return Objects.requireNonNull(peer.tables().get(key.parent()));
     }
 
-    private SharedTable find(Table table) throws SQLException {
-        List<List<String>> found = session.rows(TABLE, table.name());
-        if (found.size() > 1) {
-            found.removeIf(one -> !schemaText.contains("TABLE " + one.get(1) + " (")
-                    || peer.tables().containsKey(one.get(3)));
+    private SharedTable find(Table table, List<List<String>> all) throws SQLException {
+        List<String> inBase = session.texts(
+                "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?)", SharedTable.baseOf(table));
+        Predicate<List<String>> isNamed = one -> schemaText.contains("TABLE " + one.get(1) + " (");
+        List<List<String>> found = new ArrayList<>(all);
+        found.removeIf(one ->
+                !table.name().equalsIgnoreCase(one.get(2)) && !table.name().equalsIgnoreCase(one.get(3)));
+        // A namesake in another schema does not take the place of a table that has gone.
+        found.removeIf(one -> !inBase.isEmpty() && one.get(4).equals("f") && !isNamed.test(one));
+        if (found.size() > 1 && found.stream().anyMatch(isNamed)) {
+            found.removeIf(one ->
+                    !isNamed.test(one) || peer.tables().containsKey(one.get(3).toLowerCase(Locale.ROOT)));
         }
         require(
                 found.size() == 1,
                 table,
                 "the database has " + (found.isEmpty() ? "no such table" : "several of that name"));
         long oid = Long.parseLong(found.getFirst().get(0));
-        require(found.getFirst().get(2).isEmpty(), table, found.getFirst().get(2));
+        for (String obstacle : session.texts(OBSTACLES, oid)) {
+            require(false, table, obstacle);
+        }
         Map<Integer, SharedTable.Column> columns = new TreeMap<>();
-        Set<Integer> key = new HashSet<>();
+        Set<String> key = new HashSet<>();
         session.read(
-                COLUMNS,
+                COLUMNS + " ORDER BY attnum",
                 row -> {
+                    // Of names that differ only in case, the one that has been shared stays so, and otherwise the older
+                    // one is meant.
                     int position = table.position(row.getString(1));
-                    if (position >= 0) {
+                    if (position >= 0 && (!columns.containsKey(position) || inBase.contains(row.getString(1)))) {
                         boolean isConstant =
                                 table.columns().get(position).defaultValue().isReal();
                         columns.put(
                                 position,
                                 new SharedTable.Column(
+                                        row.getString(1),
                                         row.getString(2),
                                         row.getString(3),
                                         row.getString(4),
-                                        isConstant ? null : row.getString(5)));
+                                        isConstant ? null : row.getString(5),
+                                        row.getBoolean(7),
+                                        row.getBoolean(8)));
                     }
                     if (row.getBoolean(6)) {
-                        key.add(position);
+                        key.add(row.getString(1));
                     }
                 },
                 oid,
@@ -103,8 +130,19 @@ record TableFinder(Session session, Peer peer, String schemaText) {
                     table,
                     "PostgreSQL lacks its column " + table.columns().get(i).name());
         }
-        require(key.equals(Set.copyOf(table.key())), table, "it has another primary key in PostgreSQL");
-        return new SharedTable(table, oid, found.getFirst().get(1), List.copyOf(columns.values()));
+        List<SharedTable.Column> ofKey = Lists.transform(table.key(), List.copyOf(columns.values())::get);
+        require(
+                key.equals(Set.copyOf(Lists.transform(ofKey, SharedTable.Column::bareName))),
+                table,
+                "it has another primary key in PostgreSQL");
+        boolean isDrawn = ofKey.stream()
+                .anyMatch(column -> String.valueOf(column.generator()).contains("nextval("));
+        return new SharedTable(
+                table,
+                oid,
+                found.getFirst().get(1),
+                List.copyOf(columns.values()),
+                Naming.of(table, isDrawn, peer, mappings));
     }
 
     private static void require(boolean isMet, Table table, String cause) {

@@ -1,10 +1,13 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
 
 /**
@@ -23,7 +27,7 @@ final class UnsharedValues {
     private final RemoteTables remote;
 
     /** The unshared columns of each table that has any. */
-    private final Map<Long, String> columns = new HashMap<>();
+    private final Map<Long, List<String>> columns = new HashMap<>();
 
     UnsharedValues(Session session, Installation installation, RemoteTables remote) throws SQLException {
         this.session = session;
@@ -31,28 +35,28 @@ final class UnsharedValues {
         for (SharedTable shared : installation.tables().values()) {
             session.texts(
                             """
-                    SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0
-                      AND NOT attisdropped AND attgenerated = '' AND attidentity <> 'a' AND quote_ident(attname) <> ALL (?)""",
+                    SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0
+                      AND NOT attisdropped AND attgenerated = ''  AND quote_ident(attname) <> ALL (?)""",
                             shared.oid(),
                             shared.columns().stream()
                                     .map(SharedTable.Column::name)
                                     .toArray(String[]::new))
-                    .forEach(names -> columns.put(shared.oid(), names));
+                    .forEach(name -> columns.computeIfAbsent(shared.oid(), _ -> new ArrayList<>())
+                            .add(name));
         }
     }
 
-    /** Before these changes are written. */
-    void save(SharedTable shared, List<RowChange> changes) throws SQLException, IOException {
-        List<RowChange> removals = changes.stream()
-                .filter(change -> change.before() != null && !change.isUpdate())
-                .toList();
-        if (removals.isEmpty()
-                || !columns.containsKey(shared.oid())
-                || remote.client().status().held() == 0) {
+    /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too. */
+    void save(SharedTable shared, List<RowChange> changes, boolean isCompared) throws SQLException, IOException {
+        List<RowChange> removals =
+                changes.stream().filter(change -> change.after() == null).toList();
+        if (removals.isEmpty() || !columns.containsKey(shared.oid())) {
             return;
         }
+        boolean mayBeHeld = remote.client().status().held() > 0;
         for (RowChange removal : removals) {
-            for (String insert : inserts(removal, true)) {
+            Set<String> inserts = mayBeHeld ? inserts(removal, true) : Set.of();
+            for (String insert : inserts.isEmpty() && isCompared ? Set.of("") : inserts) {
                 session.run(
                         "INSERT INTO crosswalk.set_aside SELECT ?::oid, ?, ?, to_jsonb(t.*) FROM %s t JOIN %s ON %s"
                                 .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()),
@@ -64,27 +68,46 @@ final class UnsharedValues {
         }
     }
 
-    /** After they are written. */
-    void restore(SharedTable shared, List<RowChange> changes) throws SQLException, IOException {
-        if (!(columns.get(shared.oid()) instanceof String names)) {
-            return;
+    /** Those of these inserts whose rows were set aside, each with all its former cells. */
+    Map<List<Value>, String> takeBack(SharedTable shared, List<RowChange> changes) throws SQLException, IOException {
+        Map<List<Value>, String> returning = new HashMap<>();
+        if (!columns.containsKey(shared.oid())) {
+            return returning;
         }
-        Map<String, RowChange> arrived = Maps.uniqueIndex(
-                Iterables.filter(changes, change -> change.after() != null && !change.isUpdate()),
-                UnsharedValues::keyOf);
+        Map<String, Collection<RowChange>> arrived = Multimaps.index(
+                        Iterables.filter(changes, change -> change.before() == null), UnsharedValues::keyOf)
+                .asMap();
         for (String key : session.texts(
                 "SELECT DISTINCT key FROM crosswalk.set_aside WHERE relation = ?::oid AND key = ANY (?)",
                 shared.oid(),
                 arrived.keySet().toArray(String[]::new))) {
-            RowChange row = Objects.requireNonNull(arrived.get(key));
+            for (RowChange row : Objects.requireNonNull(arrived.get(key))) {
+                session.texts(
+                                "DELETE FROM crosswalk.set_aside WHERE relation = ?::oid AND key = ? AND transaction = ANY (?) RETURNING cells",
+                                shared.oid(),
+                                key,
+                                inserts(row, false).toArray(String[]::new))
+                        .forEach(cells -> returning.put(Objects.requireNonNull(row.after()), cells));
+            }
+        }
+        return returning;
+    }
+
+    /** A column that is newer than the row's leaving gets its default. */
+    void insert(SharedTable shared, Map<List<Value>, String> returning) throws SQLException {
+        for (var row : returning.entrySet()) {
+            List<String> names =
+                    new ArrayList<>(session.texts("SELECT quote_ident(jsonb_object_keys(?::jsonb))", row.getValue()));
+            names.retainAll(Objects.requireNonNull(columns.get(shared.oid())));
             session.run(
-                    """
-                    WITH back AS (DELETE FROM crosswalk.set_aside WHERE relation = ?::oid AND key = ? AND transaction = ANY (?) RETURNING cells)
-                    UPDATE %1$s t SET (%2$s) = (SELECT %2$s FROM jsonb_populate_record(t.*, back.cells)) FROM back, %3$s WHERE %4$s""".formatted(shared.name(), names, shared.given(shared.key()), shared.sameKey()),
-                    ObjectArrays.concat(
-                            new Object[] {shared.oid(), key, inserts(row, false).toArray(String[]::new)},
-                            Session.arrays(List.of(row.key().values())),
-                            Object.class));
+                    "INSERT INTO %1$s (%2$s%3$s) OVERRIDING SYSTEM VALUE SELECT v.*%4$s FROM jsonb_populate_record(NULL::%1$s, ?::jsonb) kept, %5$s"
+                            .formatted(
+                                    shared.name(),
+                                    shared.names(shared.all()),
+                                    String.join("", Lists.transform(names, name -> ", " + name)),
+                                    String.join("", Lists.transform(names, name -> ", kept." + name)),
+                                    shared.given(shared.all())),
+                    ObjectArrays.concat(row.getValue(), Session.arrays(List.of(row.getKey()))));
         }
     }
 

@@ -3,7 +3,6 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachmentTest extends WithTwoDatabases {
     private static final String GUESTS = "SELECT * FROM guest ORDER BY id";
@@ -46,7 +45,6 @@ class AttachmentTest extends WithTwoDatabases {
     }
 
     @Test
-    @ExpectedToFail("the stream of changes gives a delete and an insert in one step as an update")
     void aRowThatIsReplacedInOneStepLosesItsUnsharedColumns() throws Exception {
         registry.commit("south", "INSERT INTO guest (id, name) VALUES (1, 'Ines')");
         attach("north");

@@ -88,13 +88,19 @@ class MergedEditsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("rows are told apart only by their values")
-    void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead() {
+    void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead() throws IOException {
+        registry.commit("south", "INSERT INTO exam VALUES (1, 5, 'A'), (2, 5, 'A')");
+        String read = client("north").lastEventId().replaceFirst(".*-", "");
         registry.commit(
-                "south", "INSERT INTO exam VALUES (1, 5, 'A'); DELETE FROM exam; INSERT INTO exam VALUES (1, 5, 'A')");
-        assertThatThrownBy(() ->
-                        commit(1, "{}, 'recognised_by': {'grade': 5, 'room': 'A'}", "'op': 'delete', 'key': {'id': 1}"))
-                .hasMessageContaining("has been deleted");
+                "south",
+                "DELETE FROM exam WHERE id = 1; INSERT INTO exam VALUES (1, 5, 'A'); UPDATE exam SET grade = 6 WHERE id = 2");
+        String delete =
+                "{'keys_as_of': %s, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %2$d}, 'row': {}}, {'op': 'delete', 'table': 'exam', 'key': {'id': %2$d}}]}";
+
+        assertThatThrownBy(() -> post("north", delete.formatted(read, 1))).hasMessageContaining("may have left");
+        post("north", delete.formatted(read, 2));
+
+        assertThat(exams()).containsExactly("1,5,A");
     }
 
     private List<String> exams() {

@@ -131,7 +131,7 @@ final class Postgres implements AutoCloseable {
         return connect("postgres");
     }
 
-    private Connection connect(String database) throws SQLException {
+    Connection connect(String database) throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:postgresql://127.0.0.1:" + port + "/" + database + "?user=admin&sslmode=disable");
     }

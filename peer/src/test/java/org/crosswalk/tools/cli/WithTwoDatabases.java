@@ -2,6 +2,7 @@ package org.crosswalk.tools.cli;
 
 import static org.crosswalk.host.process.TestNetwork.await;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -27,8 +28,9 @@ abstract class WithTwoDatabases extends WithRegistry {
     /** In place of 100,000. */
     static final int MOST_ROWS = 50;
 
-    private static Postgres postgres;
+    static Postgres postgres;
     private final Map<String, Thread> attachments = new HashMap<>();
+    private final Map<String, StringWriter> outputs = new HashMap<>();
 
     @Override
     Path network() {
@@ -50,7 +52,7 @@ abstract class WithTwoDatabases extends WithRegistry {
     @BeforeEach
     void createDatabases() throws Exception {
         for (String peer : registry.network.peers().keySet()) {
-            sql("postgres", "CREATE DATABASE " + peer + " STRATEGY file_copy");
+            sql("postgres", "CREATE DATABASE " + peer);
             sql(peer, Files.readString(network().resolve("peers", peer, "schema.sql")));
         }
         sql("north", "ALTER TABLE guest ADD remark text");
@@ -59,6 +61,7 @@ abstract class WithTwoDatabases extends WithRegistry {
     @AfterEach
     void dropDatabases() throws Exception {
         for (String peer : registry.network.peers().keySet()) {
+            System.out.println(said(peer));
             stopAttach(peer);
             sql("postgres", "DROP DATABASE " + peer + " (FORCE)");
         }
@@ -66,7 +69,22 @@ abstract class WithTwoDatabases extends WithRegistry {
 
     /** Returns when both sides are equal. */
     void attach(String peer) throws Exception {
+        startAttach(peer);
+        await("attach has started", () -> said(peer).contains("Attached") || !isAttached(peer));
+    }
+
+    boolean isAttached(String peer) {
+        return attachments.get(peer) instanceof Thread thread && thread.isAlive();
+    }
+
+    /** Since it was last started. */
+    String said(String peer) {
+        return String.valueOf(outputs.get(peer));
+    }
+
+    void startAttach(String peer) {
         StringWriter output = new StringWriter();
+        outputs.put(peer, output);
         Attachment attachment = new Attachment(
                 new Database(postgres.url("admin").replaceFirst("postgres$", peer), Map.of()),
                 registry.folder,
@@ -76,12 +94,13 @@ abstract class WithTwoDatabases extends WithRegistry {
         Thread thread = Thread.ofPlatform().start(() -> {
             try {
                 attachment.run();
-            } catch (IOException | InterruptedException e) {
-                System.out.println(output + e.toString());
+            } catch (InterruptedException _) {
+                output.write("Stopped.");
+            } catch (IOException | RuntimeException e) {
+                output.write(Throwables.getStackTraceAsString(e));
             }
         });
         attachments.put(peer, thread);
-        await("attach has started", () -> output.toString().contains("Attached") || !thread.isAlive());
     }
 
     void stopAttach(String peer) throws Exception {
@@ -92,6 +111,16 @@ abstract class WithTwoDatabases extends WithRegistry {
         }
         awaitRows(
                 peer, "SELECT count(*) FROM pg_replication_slots WHERE active AND database = current_database()", "0");
+    }
+
+    /** Keeps a copy of north's database, whose attach is stopped. */
+    void backUp() throws SQLException {
+        sql("postgres", "CREATE DATABASE backup TEMPLATE north");
+    }
+
+    void restore() throws SQLException {
+        sql("postgres", "DROP DATABASE north (FORCE)");
+        sql("postgres", "ALTER DATABASE backup RENAME TO north");
     }
 
     String sql(String database, String statements) throws SQLException {

@@ -1,0 +1,60 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Takes over what releases up to format 11 have left in a database. */
+final class EarlierInstallation {
+    private static final String SHAPE = """
+            SELECT md5(? || string_agg(concat_ws(' ', name, to_regclass(name)::oid, r, pg_relation_filenode(r),
+                (SELECT array_agg((attname, attnum, atttypid, atttypmod,
+                    (SELECT array_agg(enumlabel ORDER BY oid) FROM pg_enum WHERE enumtypid = atttypid)) ORDER BY attnum)
+                 FROM pg_attribute WHERE attrelid = r AND attnum > 0),
+                (SELECT array_agg(oid ORDER BY oid) FROM pg_publication_rel WHERE prrelid = r)), ',' ORDER BY r))
+            FROM unnest(?::text[]) name LEFT JOIN pg_partition_tree(to_regclass(name)) p ON true,
+              coalesce(p.relid::oid, to_regclass(name)::oid) r""";
+
+    private EarlierInstallation() {}
+
+    /** Goes on in the log if those releases would have. They confirmed places beyond the one that they had stored. */
+    static void takeOver(Session session, Collection<SharedTable> tables, Shape shape) throws SQLException {
+        session.run(
+                """
+                UPDATE crosswalk.state SET shape = ?, lsn = greatest(lsn, confirmed_flush_lsn - '0/0') FROM pg_replication_slots
+                WHERE slot_name = slot AND lsn IS NOT NULL AND shape = (%s)""".formatted(SHAPE),
+                shape.rows(),
+                tables.stream()
+                        .map(shared -> shared.base() + shared.names(shared.all()))
+                        .collect(Collectors.joining()),
+                tables.stream().map(SharedTable::name).toArray(String[]::new));
+    }
+
+    /** They stored a change for each key, and noted where a row had come from another. */
+    static Changes withMoves(Changes byKeys, Map<RowKey, RowKey> formerKeys) {
+        if (formerKeys.isEmpty()) {
+            return byKeys;
+        }
+        List<RowChange> changes = new ArrayList<>();
+        BiMap<RowKey, RowKey> moves = HashBiMap.create();
+        formerKeys.forEach((key, former) -> {
+            if (byKeys.from(former) instanceof RowChange source && !moves.containsKey(former)) {
+                moves.put(former, key);
+                changes.add(source.with(
+                        source.before(), Objects.requireNonNull(byKeys.to(key)).after()));
+            }
+        });
+        for (RowChange change : byKeys.list()) {
+            changes.add(change.with(
+                    moves.containsKey(change.key()) ? null : change.before(),
+                    moves.containsValue(change.key()) ? null : change.after()));
+        }
+        return Changes.of(changes);
+    }
+}

@@ -1,0 +1,146 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.crosswalk.model.value.Value;
+
+/** The peer's tables as temporary tables of a session of its own, to be compared with the bases. */
+final class PeerCopy {
+    private static final int TRIES_WHILE_OTHERS_WAIT = 5;
+
+    private final Session copy;
+    private final Installation installation;
+
+    /** The rows that PostgreSQL cannot store as they are. */
+    private final Map<RowKey, List<Value>> unfit = new LinkedHashMap<>();
+
+    PeerCopy(Session copy, Installation installation) throws SQLException {
+        this.copy = copy;
+        this.installation = installation;
+        copy.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+        for (SharedTable shared : installation.tables().values()) {
+            copy.run("CREATE TABLE %s (LIKE %s)".formatted(copyOf(shared).name(), shared.base()));
+        }
+    }
+
+    private static SharedTable copyOf(SharedTable shared) {
+        return shared.likeBase("pg_temp.copy_" + shared.oid());
+    }
+
+    void add(SharedTable shared, List<RowChange> rows) throws SQLException {
+        List<RowChange> inserts = new ArrayList<>();
+        List<RowChange> refused = new ArrayList<>();
+        for (RowChange row : rows) {
+            (Placeholders.lackingIds(shared, row.after()).isEmpty() ? inserts : refused)
+                    .add(row.with(null, Placeholders.withStandIns(shared, row.after(), null)));
+        }
+        refused.addAll(copy.attemptEach(inserts, some -> {
+            copy.requireSameSpelling(shared, Lists.transform(some, RowChange::key));
+            copy.write(copyOf(shared), some);
+        }));
+        refused.forEach(row -> unfit.put(row.key(), Objects.requireNonNull(row.after())));
+    }
+
+    void update(Collection<PeerChanges.Row> rows) throws SQLException {
+        Map<RowKey, List<Value>> present = new HashMap<>();
+        for (PeerChanges.Row row : rows) {
+            unfit.remove(row.key());
+            if (row.values() != null) {
+                present.put(row.key(), row.values());
+            }
+        }
+        replace(Collections2.transform(rows, PeerChanges.Row::key), present);
+    }
+
+    private void replace(Collection<RowKey> keys, Map<RowKey, List<Value>> rows) throws SQLException {
+        for (var some : Multimaps.index(keys, RowKey::table).asMap().entrySet()) {
+            SharedTable shared = installation.table(some.getKey());
+            var _ = copy.attemptEach(
+                    some.getValue().stream().map(RowKey::values).toList(), part -> copy.delete(copyOf(shared), part));
+            add(
+                    shared,
+                    some.getValue().stream()
+                            .filter(rows::containsKey)
+                            .map(key -> new RowChange(shared, null, rows.get(key)))
+                            .toList());
+        }
+    }
+
+    void writeDifferences(Session session, Arrivals.Lanes lanes, RowWriter writer, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
+        RefusedTransactions holds = lanes.heldArrivals();
+        RefusedTransactions.Side patientWriter = (_, changes) -> patiently(session, writer, changes);
+        settle(takeExceptions(lanes.heldCommits().all()), holds, patientWriter);
+        for (SharedTable shared : installation.tables().values()) {
+            copy.run("ANALYZE " + copyOf(shared).name());
+        }
+        // After the first copy the parts share one transaction, since any of the peer's may span them all.
+        boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
+        var _ = new Differences(copy, installation, new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer), part -> {
+                    settle(part, holds, patientWriter);
+                    if (isFirst) {
+                        session.commit();
+                    }
+                })
+                .read("Writing PostgreSQL", reporter);
+        // A row may have been refused for want of a later part.
+        holds.retry(patientWriter);
+    }
+
+    /** The changes of the unfit rows, and of those whose bases have held commits. The copy then agrees with the bases under their keys. */
+    private List<Changes> takeExceptions(Changes heldCommits) throws SQLException {
+        List<RowKey> keys = List.copyOf(Sets.union(unfit.keySet(), heldCommits.keys()));
+        RowSource base = some -> copy.findInBases(installation, some);
+        var before = base.after(heldCommits.map(RowChange::reversed)).find(keys);
+        var after = copy.findIn(name -> copyOf(installation.table(name)), heldCommits.keys());
+        after.putAll(unfit);
+        var inBase = base.find(keys);
+        replace(
+                Collections2.filter(
+                        keys,
+                        key -> inBase.containsKey(key) || heldCommits.keys().contains(key)),
+                inBase);
+        return Changes.of(Lists.transform(
+                        keys, key -> new RowChange(installation.table(key.table()), before.get(key), after.get(key))))
+                .pieces(installation);
+    }
+
+    /** Its rows are parted only to find those that PostgreSQL refuses. */
+    private static void settle(List<Changes> part, RefusedTransactions holds, RefusedTransactions.Side writer)
+            throws SQLException, IOException, InterruptedException {
+        if (!part.isEmpty() && !holds.settle(UUID.randomUUID(), part, writer)) {
+            settle(part.subList(0, part.size() / 2), holds, writer);
+            settle(part.subList(part.size() / 2, part.size()), holds, writer);
+        }
+    }
+
+    /** Waits for an application's lock, but gives all its own up if an application waits for those. */
+    private static Optional<String> patiently(Session session, RowWriter writer, Changes changes)
+            throws SQLException, IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return writer.applyCompared(changes);
+            } catch (RowWriter.BusyException e) {
+                if (tries >= TRIES_WHILE_OTHERS_WAIT
+                        && !session.texts(
+                                        "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
+                                .isEmpty()) {
+                    throw new SQLException("an application has locked a row of a large arrival", e.getSQLState(), e);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** What has become of each of the peer's rows in the steps that have been read, whichever keys it has had. Steps are counted from 0. */
+final class PeerLives {
+    /** One row. */
+    static final class Life {
+        final SharedTable shared;
+
+        /** Its key before the first step, or null if that was another row's. */
+        final @Nullable RowKey firstKey;
+
+        /** By the steps that have changed it. It is null where it is gone. */
+        final NavigableMap<Integer, @Nullable List<Value>> states = new TreeMap<>();
+
+        /** The last that it has had. */
+        RowKey key;
+
+        private Life(SharedTable shared, RowKey key, boolean isFirst) {
+            this.shared = shared;
+            this.key = key;
+            firstKey = isFirst ? key : null;
+        }
+    }
+
+    private record Birth(String table, String text) {}
+
+    private final List<Life> lives = new ArrayList<>();
+
+    /** Who has had each key, from which step on. At -1 stands the row that had it before them all, if there was any. */
+    private final Map<RowKey, NavigableMap<Integer, @Nullable Life>> holders = new HashMap<>();
+
+    /** The rows that have left their keys, and may come to others. */
+    private final Map<Birth, Set<Life>> away = new HashMap<>();
+
+    List<Life> all() {
+        return lives;
+    }
+
+    boolean mentions(RowKey key) {
+        return holders.containsKey(key);
+    }
+
+    /** The row under a key after a step. Null also if no step mentions the key. */
+    @Nullable
+    Life at(RowKey key, int step) {
+        var ofKey = holders.get(key);
+        var holder = ofKey == null ? null : ofKey.floorEntry(step);
+        return holder == null ? null : holder.getValue();
+    }
+
+    void add(int step, List<PeerChanges.Row> rows) {
+        Map<Birth, List<PeerChanges.Row>> comers = new LinkedHashMap<>();
+        for (PeerChanges.Row row : rows) {
+            if (row.came() == null || row.left() != null) {
+                Life life = at(row.key(), step) instanceof Life known ? known : begin(row);
+                put(step, life, row.key(), row.left() == null ? row.values() : null);
+                if (row.left() instanceof String birth) {
+                    away.computeIfAbsent(new Birth(row.key().table(), birth), _ -> new LinkedHashSet<>())
+                            .add(life);
+                }
+            }
+            if (row.came() instanceof String birth) {
+                comers.computeIfAbsent(new Birth(row.key().table(), birth), _ -> new ArrayList<>())
+                        .add(row);
+            }
+        }
+        comers.forEach((birth, some) -> {
+            Set<Life> leavers = away.getOrDefault(birth, new HashSet<>());
+            Map<RowKey, Life> pairs = pair(leavers, some);
+            some.forEach(row ->
+                    put(step, pairs.get(row.key()) instanceof Life life ? life : begin(row), row.key(), row.values()));
+        });
+    }
+
+    /** Of several rows that one insert has made, each is the one whose key is most like its own. Takes those that it pairs from the leavers. */
+    private static Map<RowKey, Life> pair(Set<Life> leavers, List<PeerChanges.Row> comers) {
+        Map<RowKey, Life> pairs = new HashMap<>();
+        Set<Integer> places =
+                ContiguousSet.closedOpen(0, comers.getFirst().key().values().size());
+        for (int alike = places.size(); alike >= 0 && !leavers.isEmpty(); alike--) {
+            for (Set<Integer> some : Sets.combinations(places, alike)) {
+                List<Integer> same = List.copyOf(some);
+                var old = Multimaps.index(leavers, life -> SharedTable.pick(life.key.values(), same));
+                Multimaps.index(
+                                Iterables.filter(comers, row -> !pairs.containsKey(row.key())),
+                                row -> SharedTable.pick(row.key().values(), same))
+                        .asMap()
+                        .forEach((values, rows) -> {
+                            if (rows.size() == 1 && old.get(values).size() == 1) {
+                                pairs.put(
+                                        rows.iterator().next().key(),
+                                        old.get(values).getFirst());
+                                leavers.remove(old.get(values).getFirst());
+                            }
+                        });
+            }
+        }
+        return pairs;
+    }
+
+    private Life begin(PeerChanges.Row row) {
+        Life life = new Life(row.shared(), row.key(), !mentions(row.key()));
+        lives.add(life);
+        if (life.firstKey != null) {
+            holders.computeIfAbsent(row.key(), _ -> new TreeMap<>()).put(-1, life);
+        }
+        return life;
+    }
+
+    private void put(int step, Life life, RowKey key, @Nullable List<Value> values) {
+        // A row that has come back need not leave PostgreSQL at all, where it would lose its unshared columns.
+        if (!life.states.isEmpty() && life.states.lastEntry().getValue() == null) {
+            life.states.pollLastEntry();
+        }
+        life.key = key;
+        life.states.put(step, values);
+        holders.computeIfAbsent(key, _ -> new TreeMap<>()).put(step, values == null ? null : life);
+    }
+}

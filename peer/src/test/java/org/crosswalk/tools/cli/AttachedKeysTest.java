@@ -1,0 +1,229 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A key is not a row: what belongs to a row follows it to another key, and never passes to the next row under its old one. */
+class AttachedKeysTest extends WithLikeCampuses {
+    @Test
+    void aCorrectedKeyKeepsUnsharedColumnsAndChildren() throws Exception {
+        north("CREATE TABLE fee (guest text REFERENCES guest ON UPDATE CASCADE, name text)");
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
+        attach("north");
+        north("UPDATE guest SET remark = name; INSERT INTO fee SELECT number, name FROM guest");
+
+        south("UPDATE guest SET number = 'S3' WHERE number = 'S2'; UPDATE guest SET number = 'S2' WHERE number = 'S1'");
+
+        awaitRows(
+                "north",
+                "SELECT number, g.name, remark, f.name FROM guest g JOIN fee f ON f.guest = number ORDER BY 1",
+                "S2|Ann|Ann|Ann",
+                "S3|Bob|Bob|Bob");
+    }
+
+    @Test
+    void anUnsharedChildNeverPassesToTheNextRowUnderItsParentsKey() throws Exception {
+        north("CREATE TABLE fee (guest text REFERENCES guest)");
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        north("INSERT INTO fee VALUES ('S1')");
+
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+
+        awaitHeld(1);
+        assertThat(north(GUESTS)).isEqualTo("S1|Ann||");
+        north("DELETE FROM fee");
+        awaitAtBoth(GUESTS, "S1|Bob||");
+    }
+
+    @Test
+    void rowsThatDifferOnlyInTheirKeysCanExchangeThem() throws Exception {
+        sql("south", "ALTER TABLE guest ADD remark text");
+        north("INSERT INTO guest (number, remark) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
+        attach("north");
+        attach("south");
+        awaitRows("south", GUESTS, "S1|||", "S2|||");
+        sql("south", "UPDATE guest SET remark = 'was ' || number");
+
+        north(
+                "UPDATE guest SET number = remark; UPDATE guest SET number = CASE remark WHEN 'Ann' THEN 'S2' ELSE 'S1' END");
+
+        awaitRows("south", "SELECT number, remark FROM guest ORDER BY 1", "S1|was S2", "S2|was S1");
+        assertThat(north("SELECT remark FROM guest ORDER BY number")).isEqualTo("Bob\nAnn");
+    }
+
+    @Test
+    void othersEditsFollowARenumberingInOneCommit() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob'), ('S8', 'Ed')");
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM guest", "3");
+        south("UPDATE guest SET by_south = name");
+        awaitRows("north", "SELECT count(by_south) FROM guest", "3");
+
+        north("""
+                UPDATE guest SET number = 'S3' WHERE number = 'S2'; UPDATE guest SET number = 'S2' WHERE number = 'S1';
+                DELETE FROM guest WHERE number = 'S8'; INSERT INTO guest (number, name) VALUES ('S8', 'Fay'), ('S1', 'Gus')""");
+
+        awaitAtBoth(GUESTS, "S1|Gus||", "S2|Ann||Ann", "S3|Bob||Bob", "S8|Fay||");
+    }
+
+    @Test
+    void aWaitingEditFollowsItsRowAndReachesNoOther() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob'), ('S8', 'Ed')");
+        attach("north");
+        stopAttach("north");
+
+        south(
+                "UPDATE guest SET number = 'S3' WHERE number = 'S2'; UPDATE guest SET number = 'S2' WHERE number = 'S1'; DELETE FROM guest WHERE number = 'S8'");
+        south("INSERT INTO guest (number, name) VALUES ('S8', 'Ed')");
+        north("UPDATE guest SET by_north = name");
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S2|Ann|Ann|", "S3|Bob|Bob|", "S8|Ed||");
+        assertThat(north("SELECT changes FROM crosswalk.orphaned"))
+                .contains("Ed")
+                .doesNotContain("Ann", "Bob");
+    }
+
+    @Test
+    void aWaitingChildNeverGoesToTheNextRowUnderItsParentsKey() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        stopAttach("north");
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        north("INSERT INTO visit (guest, term, name) VALUES ('S1', 1, 'Ann')");
+
+        attach("north");
+
+        awaitHeld(2);
+        assertThat(north(GUESTS)).isEqualTo("S1|Ann||");
+        assertThat(registry.rows("north", "SELECT * FROM visit")).isEmpty();
+        north("DELETE FROM visit");
+        awaitAtBoth(GUESTS, "S1|Bob||");
+    }
+
+    @Test
+    void heldValuesFollowTheirRowToANewKey() throws Exception {
+        north("INSERT INTO guest (number, weight) VALUES ('S1', 5), ('S2', 5), ('S3', 5)");
+        attach("north");
+        north("UPDATE guest SET weight = CASE number WHEN 'S2' THEN 'NaN' ELSE 8.0 END");
+        awaitHeld(1);
+
+        north("UPDATE guest SET number = 'S7' WHERE number = 'S1'; DELETE FROM guest WHERE number = 'S3'");
+        awaitAtPeer("south", "SELECT number, weight FROM guest ORDER BY 1", "S2,5", "S7,5");
+        south("INSERT INTO guest (number, weight) VALUES ('S1', 1), ('S3', 3)");
+        awaitRows("north", "SELECT count(*) FROM guest", "4");
+        north("UPDATE guest SET weight = 7 WHERE number = 'S2'");
+
+        awaitAtBoth("SELECT number, CAST(weight AS integer) FROM guest ORDER BY 1", "S1|1", "S2|7", "S3|3", "S7|8");
+    }
+
+    @Test
+    void aCascadeThatTheLogHasIsNotMadeAgain() throws Exception {
+        north(
+                "INSERT INTO course VALUES (1, 'L101', 'Latin'), (2, 'L102', 'Greek'); INSERT INTO sitting (id, course) VALUES (1, 'L101'), (2, 'L102'), (3, 'L102')");
+        attach("north");
+
+        north(
+                "UPDATE course SET code = 'L103' WHERE id = 2; UPDATE course SET code = 'L102' WHERE id = 1; UPDATE sitting SET course = 'L102' WHERE id = 3");
+
+        awaitAtPeer(
+                "north",
+                "SELECT code, title FROM sitting s JOIN course ON code = s.course ORDER BY s.id",
+                "L102,Latin",
+                "L103,Greek",
+                "L102,Latin");
+    }
+
+    @Test
+    void aRowThatChangesItsPartitionKeepsOthersEdits() throws Exception {
+        north("""
+                ALTER TABLE visit RENAME TO plain; CREATE TABLE visit (LIKE plain INCLUDING ALL) PARTITION BY LIST (term); DROP TABLE plain;
+                CREATE TABLE first PARTITION OF visit FOR VALUES IN (1); CREATE TABLE rest PARTITION OF visit DEFAULT;
+                INSERT INTO guest (number) VALUES ('S1'); INSERT INTO visit (guest, term) VALUES ('S1', 1)""");
+        attach("north");
+        awaitAtPeer("south", "SELECT term FROM visit", "1");
+        stopAttach("north");
+        south("UPDATE visit SET by_south = 'appeal'");
+
+        north("UPDATE visit SET term = 2");
+        attach("north");
+
+        awaitAtBoth("SELECT term, by_south FROM visit", "2|appeal");
+    }
+
+    @Test
+    void aReloadWithTheSameIdsOverwritesNobody() throws Exception {
+        sql("south", student("S1", "Ann"));
+        attach("south");
+        attach("north");
+        awaitRows("north", EXAMS, "S1|Ann|1|Ann");
+
+        north("TRUNCATE student, exam RESTART IDENTITY;" + student("S2", "Bob"));
+
+        awaitRows("south", EXAMS, "S1|Ann|1|Ann", "S2|Bob|1|Bob");
+    }
+
+    @Test
+    void aComparisonPairsRowsByTheirNames() throws Exception {
+        north(student("S1", "Ann") + student("S2", "Bob"));
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM exam", "2");
+        stopAttach("north");
+        south("UPDATE exam SET by_south = name");
+
+        north("TRUNCATE student, exam RESTART IDENTITY;" + student("S0", "Cy") + student("S1", "Ann")
+                + student("S2", "Bob"));
+        attach("north");
+
+        awaitAtBoth(
+                "SELECT number, e.name, e.by_south FROM student s JOIN exam e ON student = s.id ORDER BY 1",
+                "S0|Cy|",
+                "S1|Ann|Ann",
+                "S2|Bob|Bob");
+    }
+
+    @Test
+    void aRestoredDatabaseMergesNobodyAndRepeatsNothing() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('G1', 'first')");
+        attach("north");
+        stopAttach("north");
+        north("UPDATE guest SET name = 'second'; INSERT INTO guest (number) VALUES ('G2')");
+        backUp();
+        attach("north");
+        north("UPDATE guest SET name = 'third'; DELETE FROM guest WHERE number = 'G2';" + student("S1", "Ann")
+                + student("S2", "Cy"));
+        awaitAtBoth(EXAMS, "S1|Ann|1|Ann", "S2|Cy|1|Cy");
+        stopAttach("north");
+
+        restore();
+        north(student("S9", "Bob"));
+        attach("north");
+
+        assertThat(north("SELECT reason FROM crosswalk.held"))
+                .contains("is one row in PostgreSQL, and another at the peer");
+        assertThat(north(EXAMS)).isEqualTo("S9|Bob|1|Bob");
+        assertThat(registry.rows("north", EXAMS)).containsExactly("S1,Ann,1,Ann", "S2,Cy,1,Cy");
+        north("UPDATE student SET id = DEFAULT WHERE name = 'Bob'; UPDATE exam SET id = DEFAULT WHERE name = 'Bob'");
+        awaitAtBoth(EXAMS, "S1|Ann|1|Ann", "S2|Cy|1|Cy", "S9|Bob|1|Bob");
+        awaitAtBoth(GUESTS, "G1|third||");
+    }
+
+    @Test
+    void attachingAgainEntersOnlyWhatTheApplicationsWrote() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob'), ('S3', 'Cy')");
+        attach("north");
+        stopAttach("north");
+        registry.ok(
+                "attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
+        south("UPDATE guest SET name = 'Anna' WHERE number = 'S1'; DELETE FROM guest WHERE number = 'S3'");
+        north(
+                "UPDATE guest SET by_north = 'late' WHERE number = 'S1'; INSERT INTO guest (number, name) VALUES ('S4', 'Di')");
+
+        attach("north");
+        south("DELETE FROM guest WHERE number = 'S2'");
+
+        awaitAtBoth(GUESTS, "S1|Anna|late|", "S4|Di||");
+    }
+}

@@ -1,0 +1,181 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One commit is one transaction, both ways, and one that is refused keeps no other back. */
+class AttachedTransactionsTest extends WithLikeCampuses {
+    @Test
+    void commitsThatHaveWaitedStayApart() throws Exception {
+        attach("north");
+        stopAttach("north");
+        for (int id = 0; id < 40; id++) {
+            north("INSERT INTO sitting (id) VALUES (" + id + ")");
+        }
+
+        attach("north");
+
+        assertThat(Pattern.compile("north:\\d+")
+                        .matcher(registry.ok("history", "north", "sitting", "--format", "json"))
+                        .results()
+                        .map(found -> found.group())
+                        .distinct())
+                .hasSize(40);
+    }
+
+    @Test
+    @ExpectedToFail("a commit is stamped when the peer gets it")
+    void aCommitThatHasWaitedLosesToALaterOne() throws Exception {
+        sql("south", "INSERT INTO sitting (id, seats) VALUES (1, 5)");
+        attach("south");
+        awaitAtPeer("north", "SELECT seats FROM sitting", "5");
+        stopAttach("south");
+
+        sql("south", "UPDATE sitting SET seats = 6");
+        registry.commit("north", "UPDATE sitting SET seats = 9");
+        attach("south");
+
+        assertThat(registry.rows("south", "SELECT seats FROM sitting")).containsExactly("9");
+    }
+
+    @Test
+    void anArrivalThatNeedsAnIdIsHeldWhole() throws Exception {
+        north("ALTER TABLE exam ADD CONSTRAINT early CHECK (term < 9)");
+        sql("south", student("S1", "Ann"));
+        attach("south");
+        attach("north");
+        awaitRows("north", EXAMS, "S1|Ann|1|Ann");
+
+        sql("south", "DELETE FROM exam; INSERT INTO exam (student, term) VALUES (1, 9), (1, 2)");
+
+        awaitHeld(1);
+        assertThat(north(EXAMS)).isEqualTo("S1|Ann|1|Ann");
+        north("ALTER TABLE exam DROP CONSTRAINT early");
+        awaitRows("north", EXAMS, "S1|Ann|2|", "S1|Ann|9|");
+    }
+
+    @Test
+    void anArrivalIsWholeWhileALaterOneWaitsForALock() throws Exception {
+        south("INSERT INTO sitting (id, seats) VALUES (1, 10), (2, 10), (3, 10)");
+        attach("north");
+        stopAttach("north");
+        south("UPDATE sitting SET seats = 7 + 2 * id WHERE id < 3");
+        south("UPDATE sitting SET seats = 10 WHERE id = 1; UPDATE sitting SET seats = 9 WHERE id = 3");
+        String seats = "SELECT seats FROM sitting ORDER BY id";
+
+        try (Connection application = postgres.connect("north");
+                Statement statement = application.createStatement()) {
+            statement.execute("BEGIN; SELECT FROM sitting WHERE id = 3 FOR UPDATE");
+            startAttach("north");
+            awaitRows("north", seats, "9", "11", "10");
+            stopAttach("north");
+        }
+        attach("north");
+
+        awaitRows("north", seats, "10", "11", "9");
+    }
+
+    @Test
+    void aCorrectionOfAHeldValueOverridesWhatItsAuthorSaw() throws Exception {
+        south("INSERT INTO guest (number, weight) VALUES ('1', 5), ('2', 5), ('3', 5)");
+        attach("north");
+        north("UPDATE guest SET weight = ('{NaN, 6, 6}'::numeric[])[number::integer]");
+        awaitHeld(1);
+
+        north("UPDATE guest SET weight = ('{9, 7, NULL}'::numeric[])[number::integer]");
+
+        awaitAtPeer("north", "SELECT number, weight FROM guest ORDER BY 1", "1,9", "2,7", "3,");
+    }
+
+    @Test
+    void anyErrorOfARowHoldsItsTransactionAlone() throws Exception {
+        north(
+                "ALTER TABLE sitting ADD clerk text NOT NULL DEFAULT ''; ALTER TABLE sitting ALTER clerk SET DEFAULT current_setting('app.clerk')");
+        attach("north");
+
+        south("INSERT INTO sitting (id) VALUES (1)");
+        south("INSERT INTO guest (number) VALUES ('S1')");
+
+        awaitAtBoth(GUESTS, "S1|||");
+        assertThat(north("SELECT reason FROM crosswalk.held")).contains("app.clerk");
+    }
+
+    @Test
+    void aComparisonHoldsOnlyTheRowsThatDoNotFit() throws Exception {
+        north(
+                "ALTER TABLE visit DROP CONSTRAINT visit_guest_fkey; ALTER TABLE guest ALTER number TYPE uuid USING number::uuid");
+        south(
+                "INSERT INTO sitting (id, seats) VALUES (1, 1), (2, 4915112345678), (3, 3); INSERT INTO guest (number) VALUES ('A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11')");
+
+        attach("north");
+
+        assertThat(north("SELECT id FROM sitting ORDER BY 1; TABLE guest")).isEqualTo("1\n3");
+        assertThat(north("SELECT reason FROM crosswalk.held")).contains("out of range", "would spell the key");
+    }
+
+    @Test
+    void aLetterThatTheEncodingLacksIsHeld() throws Exception {
+        sql("postgres", "DROP DATABASE north");
+        sql("postgres", "CREATE DATABASE north ENCODING 'LATIN1' TEMPLATE template0");
+        north(Files.readString(network().resolve("peers/north/schema.sql")));
+        attach("north");
+
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Łukasz 😀')");
+        south("INSERT INTO guest (number, name) VALUES ('S2', 'Jürgen')");
+
+        awaitRows("north", GUESTS, "S2|Jürgen||");
+        awaitHeld(1);
+    }
+
+    @Test
+    void aSequenceThatLagsStillGivesAFreeId() throws Exception {
+        north("INSERT INTO student (id, number, name) SELECT n, n, n FROM generate_series(1, 300) n");
+        attach("north");
+
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Ann')");
+
+        awaitRows("north", "SELECT name FROM student WHERE id > 300", "Ann");
+        assertThat(said("north")).doesNotContain("Trying again");
+    }
+
+    @Test
+    void aValueMeansTheSameWhateverItsSpellingAndTheSettings() throws Exception {
+        north("""
+                ALTER TABLE sitting ALTER note TYPE interval USING NULL; ALTER DATABASE north SET IntervalStyle = sql_standard;
+                ALTER DATABASE north SET TimeZone = 'Asia/Tokyo'""");
+        attach("north");
+        south("INSERT INTO sitting (id, note) VALUES (1, '90 minutes')");
+        awaitRows(
+                "north",
+                "SELECT round(extract(epoch FROM now() AT TIME ZONE 'Asia/Tokyo' - entered) / 3600) FROM sitting",
+                "0");
+
+        north("UPDATE sitting SET note = NULL; INSERT INTO sitting (id, note) VALUES (2, '-1 day -2 hours')");
+
+        awaitAtPeer(
+                "north",
+                "SELECT id FROM sitting WHERE note IS NULL OR note = '-1 days -02:00:00' ORDER BY 1",
+                "1",
+                "2");
+    }
+
+    @Test
+    void anEditAtThePeerIsSentAgainWithoutItsStandIns() throws Exception {
+        south("INSERT INTO sitting (id, seats) VALUES (1, 5)");
+        attach("north");
+        registry.ok("wait");
+        registry.ok("offline", "north");
+        registry.ok("sql", "north", "UPDATE sitting SET seats = 9");
+        awaitRows("north", "SELECT seats FROM sitting", "9");
+
+        registry.restart("north", scratch.resolve("empty"));
+
+        awaitAtBoth("SELECT seats FROM sitting", "9");
+    }
+}
