@@ -124,10 +124,10 @@ public final class LossFinder implements StepObserver {
     private void list(Row item, RelatedRows related, Tau from, boolean takesBack, Tau cause, Set<Tau> unseen) {
         if (hasReaders.getAsBoolean()) {
             related.glanceAtEach(item, other -> {
-                boolean mayLose = (takesBack
+                boolean mayLose = sources.plan().tables.contains(other.rel)
+                        && (takesBack
                                 || related.anyGround(other, ground -> showsLater(ground, from))
-                                || keepsLater(other, from))
-                        && sources.plan().tables.contains(other.rel);
+                                || keepsLater(other, from));
                 if (mayLose) {
                     listings.add(sources, other, from, cause, unseen);
                 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,7 +82,7 @@ public final class RelatedRows {
             return true;
         }
         if (!rows.isEmpty(plan.byBoundValue) && Iterables.any(row.events, visibility::shows)) {
-            List<Value> values = new ArrayList<>(row.key);
+            Set<Value> values = new LinkedHashSet<>(row.key);
             row.events.forEach(event -> values.addAll(Plan.valuesOf(event.body)));
             for (Value value : values) {
                 for (Value other : Unknown.canBeBound(value) ? everSame(value) : List.<Value>of()) {
