@@ -62,7 +62,7 @@ class RefinementsTest {
         home.turnMs = 200;
         peers.runFor(2_000);
         peers.connect("one");
-        peers.runFor(60_000 + PROMISED_MS);
+        peers.runFor(PROMISED_MS);
 
         assertThat(peers.peer("one").grades()).isEqualTo(SHEETS * GRADES);
     }

@@ -2,6 +2,7 @@ package org.crosswalk.core.admission;
 
 import java.util.Arrays;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public record Excuse(Tau edit, int table, int head, int kind, long cells, int via) {
     private static final int LAST_BIT = Long.SIZE - 1;
 
+    /** Beside the kinds of event. A move is the start of a row under a new key. */
+    private static final int DENIAL = Change.COUNT + 1, MOVE = Change.COUNT + 2;
+
     /** An edit's number, as a birth in no transaction. */
     public static Tau ofEdit(int number) {
         return Tau.NONE.inRound(number);
@@ -31,12 +35,23 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
     /** An end excuses only if it ends every copy, and a delete not while its row's origin may yet accept it. */
     public static @Nullable Excuse of(Plan plan, Change change, Tau edit, int via) {
         if ((change.kind == State.END && change.body.root().isNone())
-                || (change.kind == State.ERASE && mayBeAccepted(plan, change))
+                || (change.kind == State.ERASE && (mayBeAccepted(plan, change) || isNullOnItsWay(plan, change)))
                 || onlyRepeatsValues(change)) {
             return null;
         }
-        int kind = change.kind == State.START && !change.body.exists() ? State.CHANGE : change.kind;
-        return new Excuse(edit, change.rel.index, change.head, kind, cellsOf(change), via);
+        return new Excuse(edit, change.rel.index, change.head, kindOf(change), cellsOf(change), via);
+    }
+
+    private static int kindOf(Change change) {
+        if (change.kind != State.START) {
+            return change.kind;
+        }
+        return !change.body.exists() ? State.CHANGE : change.body.is(Claim.MOVED) ? MOVE : State.START;
+    }
+
+    /** Whether it can stand for a stuck end. On a cycle, an insert or an update also ends copies of its own. */
+    public boolean standsForEnd(boolean isOfOlderRow) {
+        return kind == State.END || kind == Change.COUNT || (!isOfOlderRow && kind != MOVE);
     }
 
     /** A row that leaves goes on giving its older values as a patch. That is no sign that the edit has got here. */
@@ -65,6 +80,11 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
         return cells;
     }
 
+    /** Anywhere but at its row's home, a NULL that is passed on for those who accept it clears nothing. */
+    private static boolean isNullOnItsWay(Plan plan, Change erasure) {
+        return erasure.body.cells().length > 0 && erasure.body.birth().origin() != plan.self;
+    }
+
     private static boolean mayBeAccepted(Plan plan, Change erasure) {
         int home = erasure.body.birth().origin();
         var peer = plan.network.peers().get(plan.atlas.numbers.name(home));
@@ -74,6 +94,15 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
                 && home != erasure.tau.origin()
                 && peer.tables().keySet().stream()
                         .anyMatch(table -> peer.trust().acceptsDeletes(table, author));
+    }
+
+    /** An edit has left a copy of what it removes. Nothing else that it brings to this table by the same way counts then. */
+    public static Excuse denial(Tau edit, Change removal, int via) {
+        return new Excuse(edit, removal.rel.index, removal.head, DENIAL, 0, via);
+    }
+
+    public boolean denies(Excuse other) {
+        return kind == DENIAL && table == other.table && via == other.via;
     }
 
     public boolean hasWritten(int column) {

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.crosswalk.core.delivery.Refinements.Refinement;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -46,7 +47,6 @@ final class Answers {
     /** The roots among them that stay stuck. Theirs go to all followers, so they wait as {@link Refinements} do. */
     private final Postponed<Debt> refinedRoots = new Postponed<>();
 
-    private final LateAnswers lateAnswers;
     private long rootsDueMs = Long.MAX_VALUE;
     private long longAnswersDueMs;
 
@@ -71,7 +71,7 @@ final class Answers {
         this.sealer = sealer;
         this.repairs = repairs;
         this.clockMs = clockMs;
-        lateAnswers = new LateAnswers(pages);
+
         riders = new Riders(batch, pages);
         pages.onStuckOrFree = insert -> riders.changed(insert, wave -> reviewRiders(wave, insert));
     }
@@ -105,11 +105,11 @@ final class Answers {
         return debt.from == null
                 && !isLaptop
                 && !debt.wave.isRepair()
-                && pages.refinements.patienceMs() >= LONG_ANSWERS_EVERY_MS;
+                && (pages.crowding.patienceMs() >= LONG_ANSWERS_EVERY_MS || isLong(debt));
     }
 
     boolean isIdle() {
-        return lateAnswers.isEmpty() && refined.isEmpty() && refinedRoots.isEmpty();
+        return refined.isEmpty() && refinedRoots.isEmpty();
     }
 
     /** For a message from a root: notes the changes whose rows' inserts are stuck, or may come to be. */
@@ -130,6 +130,12 @@ final class Answers {
             Notice.write(pages.listener, self, entry.link.peer, Notice.RIDER, insert, message, out);
             riders.add(wave, insert, token(entry), out);
         });
+    }
+
+    /** An entry that counted as stuck is answered by an addressee that does not know that, and so tells nobody else. */
+    void answeredUnawares(Entry entry, byte @Nullable [] notices) {
+        pages.lateAnswers.addOwn(new Refinement(
+                Message.waveOf(trees.body(entry)), token(entry), notices == null ? Batch.NOTHING : notices));
     }
 
     /** The notices of an entry that has gone into its addressee's repair. */
@@ -175,7 +181,8 @@ final class Answers {
         if (!refined.isEmpty()) {
             admitRefined(nowMs);
         }
-        rootsDueMs = refinedRoots.takeDue(nowMs, pages.refinements.patienceMs(), due::add);
+        rootsDueMs =
+                refinedRoots.takeDue(nowMs, Math.max(LONG_ANSWERS_EVERY_MS, pages.crowding.patienceMs()), due::add);
 
         boolean mustSync = false;
         while (!due.isEmpty()) {
@@ -186,7 +193,7 @@ final class Answers {
             if (debt.open == 0 && debt.from == null) {
                 mustSync |= publish(debt);
             } else if (debt.open == 0 && debt.from != null && debt.feed == debt.from.feed) {
-                answer(debt, debt.from, nowMs);
+                answer(debt, debt.from);
             }
         }
         riders.dropSettled();
@@ -194,18 +201,14 @@ final class Answers {
     }
 
     /** Returns when to look again. */
-    long spreadLate(long nowMs) {
-        return Longs.min(
-                refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs,
-                rootsDueMs,
-                lateAnswers.spread(nowMs),
-                pages.refinements.apply(nowMs));
+    long spreadLate() {
+        return Longs.min(refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs, rootsDueMs, pages.lateAnswers.work());
     }
 
     private void admitRefined(long nowMs) {
         boolean isTime = nowMs >= longAnswersDueMs;
         for (Debt debt : refined) {
-            boolean isLong = estimatedBytes(debt) > LONG_ANSWER_BYTES;
+            boolean isLong = isLong(debt);
             if (isTime || !isLong) {
                 due.add(debt);
             }
@@ -216,18 +219,21 @@ final class Answers {
         refined.removeIf(due::contains);
     }
 
-    private static long estimatedBytes(Debt debt) {
+    private static boolean isLong(Debt debt) {
         return debt.entries.stream()
-                .mapToLong(entry -> entry.notices == null ? (long) NOTICE_BYTES * entry.weight : entry.notices.length)
-                .sum();
+                        .limit(LONG_ANSWER_BYTES)
+                        .mapToLong(entry ->
+                                entry.notices == null ? (long) NOTICE_BYTES * entry.weight : entry.notices.length)
+                        .sum()
+                > LONG_ANSWER_BYTES;
     }
 
-    private void answer(Debt debt, Link from, long nowMs) {
+    private void answer(Debt debt, Link from) {
         byte[] notices = notices(debt);
         say(from, debt.seq == 0 ? from.sweepSeq : debt.seq, debt.entries.isEmpty() ? null : notices);
         if (debt.lateWave.isSome()) {
             long token = Notice.token(from.peer, self, from.life, debt.seq);
-            lateAnswers.add(debt.lateWave, token, notices, nowMs);
+            pages.lateAnswers.addOwn(new Refinement(debt.lateWave, token, notices));
         }
         // A hello that is on its way may have listed it.
         if (from.isGreeted || from.connection == Link.NO_CONNECTION || !debt.entries.isEmpty()) {

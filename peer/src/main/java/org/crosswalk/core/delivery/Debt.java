@@ -32,7 +32,7 @@ public final class Debt {
     int work;
     int openWeight;
 
-    /** The wave, if the message has been stuck on its way here. */
+    /** The wave, if the message may have been stuck on its way here. */
     Tau lateWave = Tau.NONE;
 
     Debt(@Nullable Link from, long seq, Tau wave) {
@@ -45,6 +45,11 @@ public final class Debt {
     /** How many changes of it are under way on links that are waited for. */
     public int openWeight() {
         return openWeight;
+    }
+
+    /** It was open at a start, which has forgotten whether its message had been stuck. */
+    public void resume(Tau ofMessage) {
+        lateWave = from == null ? Tau.NONE : ofMessage;
     }
 
     boolean isRootOf(int origin) {

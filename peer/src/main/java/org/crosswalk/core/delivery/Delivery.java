@@ -163,6 +163,7 @@ public final class Delivery {
         nowMs = beginMs;
         wallMs = timeOfDayMs;
         strain.begin(beginMs, wakeAtMs);
+        pages.lateAnswers.beginTurn(beginMs);
         if (wasOffline && !meta.isOffline) {
             awaitNeighbours();
         }
@@ -188,8 +189,7 @@ public final class Delivery {
             idle = next == null ? idle + 1 : 0;
             if (next != null && next.seq() > link.taken) {
                 left -= take(link, next).changes().size() + CHANGES_FOR_A_MESSAGE;
-                // A laptop's seals vouch for all that was sent before them.
-                if (left <= 0 && !outboxes.isLaptop()) {
+                if (left <= 0) {
                     return true;
                 }
             }
@@ -232,10 +232,11 @@ public final class Delivery {
     public void settle() {
         boolean isBusy = false;
         for (int i = 0; i < links.size(); i++) {
+            links.get(i).takeWhatFollowsMessages();
             watch(links.get(i));
             isBusy |= links.get(i).presence.wasEitherBusyLately(nowMs);
         }
-        pages.refinements.noteBusy(isBusy, nowMs);
+        pages.crowding.noteBusy(isBusy, nowMs);
         wakeAtMs = outboxes.settle();
     }
 

@@ -26,6 +26,9 @@ final class Entry {
     /** It has been sent on this connection, and not answered. */
     boolean isInWindow;
 
+    /** Its addressee has been told that it was stuck, and will spread its answer. */
+    boolean isKnownAsLate;
+
     /** If it was sent as part of a backlog, and is not answered. */
     BacklogPace.@Nullable Departure departure;
 

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import org.crosswalk.core.delivery.Refinements.Refinement;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the neighbours of pages. A connection follows an origin once one of its stamps has been mentioned on it. It is told when that stamp
@@ -21,7 +23,7 @@ import org.crosswalk.model.value.Tau;
  * concern.
  *
  * <p>After a few faults most neighbours follow an origin only because of a hello or a request. While peers are busy with a large outage, those
- * are told seldom, unless they lack a seal. By then many waves are closed, and they never hear of those.
+ * are told only once a second, unless they lack a seal.
  */
 final class Followers {
     static final int FEW_BYTES = 16 << 10;
@@ -52,6 +54,9 @@ final class Followers {
         /** It gets changes of the origin by this connection, or keeps the page for its writer. */
         boolean isDirect;
 
+        /** It may lack the late answers of the waves from this one on. */
+        Tau answersFrom = Tau.NONE;
+
         /** Since when it has had news to be told. */
         long behindSinceMs = Long.MAX_VALUE;
 
@@ -75,7 +80,7 @@ final class Followers {
         }
 
         boolean awaitsRoom(Page page) {
-            return version < page.version() && link.room() == 0;
+            return (version < page.version() || answersFrom.isBefore(Tau.NEVER)) && link.room() == 0;
         }
 
         /** A laptop is told only what it has been sent all of, since nothing for it is ever stuck. */
@@ -86,13 +91,15 @@ final class Followers {
 
     private final Meta meta;
     private final List<Link> links;
+    private final Refinements refinements;
     private final Map<Page, List<Follower>> byPage = new HashMap<>();
     private final Set<Page> toTell = new LinkedHashSet<>();
     private long noticeBytes;
     private long nextNoticesMs;
     private boolean isIdle = true;
 
-    Followers(Meta meta, List<Link> links) {
+    Followers(Meta meta, List<Link> links, Refinements refinements) {
+        this.refinements = refinements;
         this.meta = meta;
         this.links = links;
     }
@@ -221,12 +228,35 @@ final class Followers {
         return of(page).stream().anyMatch(follower -> follower.link == link && !follower.isGuest);
     }
 
-    /** Those that hear of its notices now. */
-    List<Link> audience(Page page) {
-        return of(page).stream()
-                .filter(follower -> !follower.isPutOff() && mayHear(follower, page))
-                .map(follower -> follower.link)
-                .toList();
+    /** Tells a late answer to all but its teller. Those that cannot hear it now are told when they can. */
+    void pass(Page page, Refinement answer, @Nullable Link teller) {
+        for (Follower follower : of(page)) {
+            if (follower.link == teller) {
+                continue;
+            }
+            if (mayHearAnswers(follower, page)) {
+                answer.tell(follower.link);
+            } else {
+                follower.answersFrom = Tau.min(follower.answersFrom, answer.wave());
+                toTell.add(page);
+            }
+        }
+    }
+
+    private boolean mayHearAnswers(Follower follower, Page page) {
+        return !follower.isPutOff() && mayHear(follower, page) && follower.link.room() > 0;
+    }
+
+    private void tellMissedAnswers(Page page, Follower follower) {
+        while (follower.answersFrom.isBefore(Tau.NEVER) && mayHearAnswers(follower, page)) {
+            Tau wave = refinements.firstFrom(page.origin, follower.answersFrom);
+            if (wave.equals(Tau.NEVER)) {
+                follower.answersFrom = wave;
+            } else {
+                refinements.of(wave, Refinements.Kind.SPREAD).forEach(answer -> answer.tell(follower.link));
+                follower.answersFrom = wave.next();
+            }
+        }
     }
 
     /** A guest also hears that nothing is stuck any more, which the floor says in a few bytes. */
@@ -247,6 +277,7 @@ final class Followers {
             boolean isTold = true;
             for (Follower follower : of(page)) {
                 long againAtMs = tell(page, follower, nowMs, tellsNotices, patienceMs);
+                tellMissedAnswers(page, follower);
                 isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff() && !follower.awaitsRoom(page);
                 wakeAtMs = Math.min(wakeAtMs, againAtMs);
             }
@@ -267,7 +298,9 @@ final class Followers {
             return Long.MAX_VALUE;
         }
         boolean isDue = follower.isDue(page.mark());
-        if ((!isDue && follower.version >= page.version()) || !mayHear(follower, page) || follower.awaitsRoom(page)) {
+        if ((!isDue && follower.version >= page.version())
+                || !mayHear(follower, page)
+                || (follower.version < page.version() && follower.link.room() == 0)) {
             return Long.MAX_VALUE;
         }
         // A guest may hear nothing more, and would then ask for the seals of the notices that it has.

@@ -44,13 +44,20 @@ final class FrameReader {
         FrameChecks.require(kind == Header.KIND, "an unknown kind of frame");
         Header header = Header.read(in);
         List<Runnable> sections = new ArrayList<>();
+        List<Runnable> vouching = new ArrayList<>(0);
         while (in.hasMore()) {
-            sections.add(section(link, in));
+            Section section = Section.of(in.octet());
+            (vouchesForMessages(section) ? vouching : sections).add(section(link, section, in));
         }
-        return () -> take(link, header, sections);
+        return () -> take(link, header, sections, vouching);
     }
 
-    private void take(Link link, Header header, List<Runnable> sections) {
+    /** No wave waits for a laptop. So a seal or an answer is true there only once it has all that its neighbour has sent before. */
+    private boolean vouchesForMessages(Section section) {
+        return delivery.outboxes.isLaptop() && (section == Section.PAGE || section == Section.REFINE);
+    }
+
+    private void take(Link link, Header header, List<Runnable> sections, List<Runnable> vouching) {
         checks.forgetNotices();
         if (!link.isGreeted || header.life() != link.life || header.yourLife() != meta.life) {
             return;
@@ -67,12 +74,15 @@ final class FrameReader {
         if (header.isBusy()) {
             link.presence.heardBusy(delivery.nowMs());
         }
-        activity += sections.size();
+        activity += sections.size() + vouching.size();
         sections.forEach(Runnable::run);
+        if (!vouching.isEmpty()) {
+            link.putBehindMessages(vouching);
+        }
     }
 
-    private Runnable section(Link link, Decoder in) {
-        return switch (Section.of(in.octet())) {
+    private Runnable section(Link link, Section section, Decoder in) {
+        return switch (section) {
             case PAGE -> {
                 Pages.Telling telling = Pages.Telling.read(in);
                 checks.telling(telling, delivery.pages.version(telling.origin()));
@@ -87,7 +97,7 @@ final class FrameReader {
                 Tau wave = checks.stamp(in.tau());
                 long token = in.fixed64();
                 byte[] notices = checks.notices(in.bytes());
-                yield () -> delivery.pages.refinements.add(wave, token, notices, delivery.nowMs());
+                yield () -> delivery.pages.lateAnswers.heard(new Refinements.Refinement(wave, token, notices), link);
             }
             case MESSAGE -> {
                 Link.Incoming message = new Link.Incoming(in.number(), in.octet(), checks.message(link, in.bytes()));

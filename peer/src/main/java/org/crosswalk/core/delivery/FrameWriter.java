@@ -96,6 +96,7 @@ final class FrameWriter {
         }
         link.window.add(entry, body.length);
         link.unsent--;
+        entry.isKnownAsLate = isLate && !link.isRecovering && body.length > 0;
         entry.body = null;
         entry.departure = link.isBehind()
                 ? link.pace.depart(entry.weight, link.window.unanswered(), nowMs, strain.lateMs())

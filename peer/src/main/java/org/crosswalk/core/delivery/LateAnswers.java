@@ -1,61 +1,161 @@
 package org.crosswalk.core.delivery;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.crosswalk.core.delivery.Refinements.Kind;
+import org.crosswalk.core.delivery.Refinements.Refinement;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
- * This peer's answers to messages that have been stuck. Their origin should pass them on, but may be away, and then this peer does. That
- * costs a section for each message and each follower, so it waits while the origin's page shows that its writer is at work.
+ * Spreads the answers to messages that have been stuck. Their origin should put them on its page, but may be away or busy, and then they go
+ * from follower to follower. That costs a section for each message and each follower, so it waits while the page shows that its writer is at
+ * work. An answer is stored until its wave is closed, so neither a start nor a follower's absence loses it.
  */
 final class LateAnswers {
     private static final long PATIENCE_MS = 2_000;
 
     /** A page may get here by one way while the answers' way back is cut. */
-    private static final int MOST_LOOKS = 4;
+    private static final int MOST_LOOKS = 3;
 
     /** Answers that are due close together are spread in one turn. */
     private static final long GATHER_MS = 100;
 
-    private record Answer(Tau wave, byte[] notices, long pageVersion, int looks) {}
+    private record Look(long pageVersion, int number) {}
 
     private final Pages pages;
-    private final Postponed<Long> tokens = new Postponed<>();
+    private final Refinements refinements;
+    private final Followers followers;
 
-    /** The latest answer to each message. */
-    private final Map<Long, Answer> byToken = new HashMap<>();
+    /** The waves that may have own answers to spread. */
+    private final Postponed<Tau> toLookAt = new Postponed<>();
 
-    LateAnswers(Pages pages) {
+    private final Map<Tau, Look> looks = new HashMap<>();
+
+    /** The waves whose notices have got new answers. */
+    private final Postponed<Tau> refined = new Postponed<>();
+
+    /** Those with answers that may yet be sealed without ever having notices here. */
+    private final Set<Tau> unsealed = new TreeSet<>();
+
+    private long nowMs;
+
+    LateAnswers(Pages pages, Refinements refinements, Followers followers) {
         this.pages = pages;
+        this.refinements = refinements;
+        this.followers = followers;
     }
 
-    boolean isEmpty() {
-        return tokens.isEmpty();
+    /** Once the pages are loaded. */
+    void load() {
+        refinements.forEachWave(this::lookLater);
     }
 
-    void add(Tau wave, long token, byte[] notices, long nowMs) {
-        lookLater(wave, token, notices, byToken.get(token) instanceof Answer earlier ? earlier.looks : 1, nowMs);
+    void beginTurn(long beginMs) {
+        nowMs = beginMs;
     }
 
-    private void lookLater(Tau wave, long token, byte[] notices, int looks, long nowMs) {
-        tokens.add(token, nowMs);
-        byToken.put(token, new Answer(wave, notices, pages.version(wave.origin()), looks));
+    boolean isIdle() {
+        return toLookAt.isEmpty() && refined.isEmpty();
+    }
+
+    /** This peer has given or got it. */
+    void addOwn(Refinement answer) {
+        if (isOpen(answer.wave())) {
+            refinements.add(answer, Kind.OWN);
+            lookLater(answer.wave());
+        }
+    }
+
+    /** Its notices may be of a message that this peer has answered. */
+    void heard(Refinement answer, Link teller) {
+        if (isOpen(answer.wave()) && spread(answer, teller)) {
+            lookLater(answer.wave());
+        }
+    }
+
+    /** The page says something new of a wave. */
+    void entered(Tau wave, boolean isStuck) {
+        if (!isStuck) {
+            forget(wave);
+        } else if (refinements.hasAny(wave.origin())) {
+            lookLater(wave);
+        }
     }
 
     /** Returns when to look again. */
-    long spread(long nowMs) {
-        long waitMs = Math.max(PATIENCE_MS, 2 * pages.refinements.patienceMs());
-        long dueMs = tokens.takeDue(nowMs, waitMs, token -> look(token, nowMs));
-        return tokens.isEmpty() ? dueMs : dueMs + GATHER_MS;
+    long work() {
+        unsealed.removeIf(wave -> {
+            if (pages.isSealed(wave) && !pages.isStuck(wave)) {
+                forget(wave);
+            }
+            return pages.isSealed(wave);
+        });
+        long lookMs = toLookAt.takeDue(nowMs, PATIENCE_MS, this::look);
+        return Math.min(
+                toLookAt.isEmpty() ? lookMs : lookMs + GATHER_MS,
+                refined.takeDue(nowMs, pages.crowding.shortPatienceMs(), pages::refined));
     }
 
-    private void look(long token, long nowMs) {
-        Answer answer = Objects.requireNonNull(byToken.remove(token));
-        if (answer.looks == MOST_LOOKS || answer.pageVersion == pages.version(answer.wave.origin())) {
-            pages.refinements.add(answer.wave, token, answer.notices, nowMs);
-        } else if (pages.isStuck(answer.wave)) {
-            lookLater(answer.wave, token, answer.notices, answer.looks + 1, nowMs);
+    private boolean isOpen(Tau wave) {
+        if (!pages.isStuck(wave) && !pages.isSealed(wave)) {
+            unsealed.add(wave);
         }
+        return pages.isStuck(wave) || !pages.isSealed(wave);
+    }
+
+    private void forget(Tau wave) {
+        refinements.drop(wave);
+        toLookAt.remove(wave);
+        looks.remove(wave);
+        refined.remove(wave);
+    }
+
+    private void lookLater(Tau wave) {
+        lookLater(wave, 1);
+    }
+
+    private void lookLater(Tau wave, int number) {
+        toLookAt.add(wave, nowMs);
+        looks.putIfAbsent(wave, new Look(pages.version(wave.origin()), number));
+    }
+
+    private void look(Tau wave) {
+        Look look = Objects.requireNonNull(looks.remove(wave));
+        if (!isOpen(wave)) {
+            forget(wave);
+        } else if (look.number < MOST_LOOKS && look.pageVersion != pages.version(wave.origin())) {
+            lookLater(wave, look.number + 1);
+        } else if (pages.isStuck(wave)) {
+            spreadOwn(wave);
+        }
+    }
+
+    /** Only those whose messages somebody may still take for stuck. */
+    private void spreadOwn(Tau wave) {
+        List<Refinement> own = refinements.of(wave, Kind.OWN);
+        if (own.isEmpty()) {
+            return;
+        }
+        List<Refinement> known = refinements.of(wave, Kind.SPREAD);
+        Set<Long> unanswered = new HashSet<>(Notice.tokensOf(pages.published(wave)));
+        known.forEach(answer -> unanswered.addAll(Notice.tokensOf(answer.notices())));
+        known.forEach(answer -> unanswered.remove(answer.token()));
+        own.stream().filter(answer -> unanswered.contains(answer.token())).forEach(answer -> spread(answer, null));
+    }
+
+    /** Returns whether it is new. */
+    private boolean spread(Refinement answer, @Nullable Link teller) {
+        boolean isNew = refinements.add(answer, Kind.SPREAD);
+        if (isNew) {
+            refined.add(answer.wave(), nowMs);
+            followers.pass(pages.page(answer.wave().origin()), answer, teller);
+        }
+        return isNew;
     }
 }

@@ -23,6 +23,9 @@ public final class Link implements Neighbour {
 
     record Incoming(long seq, int flags, byte[] body) {}
 
+    /** Sections that take effect once the messages up to this one are stored. */
+    private record Following(long seq, List<Runnable> sections) {}
+
     /** A paced message, and the earliest tau at which its taker can say something new. */
     record Paced(long seq, Tau tau) {}
 
@@ -105,6 +108,7 @@ public final class Link implements Neighbour {
     final BacklogPace pace = new BacklogPace();
     final Flow flow = new Flow();
     final Deque<Incoming> inbox = new ArrayDeque<>();
+    private final Deque<Following> following = new ArrayDeque<>(0);
     long connection = NO_CONNECTION;
     boolean isGreeted;
     boolean owesHello;
@@ -306,10 +310,24 @@ public final class Link implements Neighbour {
         }
     }
 
+    /** They are lost with the messages if the connection ends first. */
+    void putBehindMessages(List<Runnable> sections) {
+        following.add(new Following(inbox.isEmpty() ? 0 : inbox.getLast().seq(), sections));
+        takeWhatFollowsMessages();
+    }
+
+    /** All messages that are taken have been stored. */
+    void takeWhatFollowsMessages() {
+        while (!following.isEmpty() && following.getFirst().seq <= taken) {
+            following.removeFirst().sections.forEach(Runnable::run);
+        }
+    }
+
     void forgetConnection(long nowMs) {
         presence.disconnected(nowMs);
         isGreeted = false;
         inbox.clear();
+        following.clear();
         heardUnsent = 0;
         out = null;
         messages = null;

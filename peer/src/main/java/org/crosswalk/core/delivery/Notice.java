@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -117,8 +118,17 @@ public record Notice(
                 new Encoder().number(link(from, to)).number(life).number(seq).toBytes());
     }
 
-    /** With the notices of some messages replaced, also within what replaces them. Each is replaced once, and then added to {@code used}. */
-    static byte[] replace(byte[] bytes, Map<Long, byte[]> byToken, Map<Long, byte[]> used) {
+    static List<Long> tokensOf(byte[] bytes) {
+        List<Long> tokens = new ArrayList<>();
+        for (Decoder in = new Decoder(bytes); in.hasMore(); in.bytes()) {
+            tokens.add(in.fixed64());
+        }
+        return tokens;
+    }
+
+    /** With the notices of some messages replaced, also within what replaces them. Each is replaced once. */
+    static byte[] replace(byte[] bytes, Map<Long, byte[]> byToken) {
+        Set<Long> used = new HashSet<>();
         Encoder out = new Encoder(bytes.length);
         Deque<Decoder> rest = new ArrayDeque<>(List.of(new Decoder(bytes)));
         while (rest.peek() instanceof Decoder in) {
@@ -131,7 +141,7 @@ public record Notice(
             byte[] group = in.bytes();
             if (!(byToken.get(token) instanceof byte[] by)) {
                 out.fixed64(token).bytes(group);
-            } else if (used.put(token, by) == null) {
+            } else if (used.add(token)) {
                 rest.push(new Decoder(by));
             }
         }

@@ -324,10 +324,17 @@ public final class Outboxes {
 
     /** With null, all that the entry caused has arrived. An answer to one that is done already is a repetition. */
     void answered(Link link, long seq, byte @Nullable [] notices) {
-        Entry entry = trees.entry(link, seq);
-        if (entry == null) {
-            return;
+        if (trees.entry(link, seq) instanceof Entry entry) {
+            if (isLate(entry) && !entry.isKnownAsLate && entry.cause != null && entry.cause.from != null) {
+                answers.answeredUnawares(entry, notices);
+            }
+            note(entry, notices);
         }
+    }
+
+    private void note(Entry entry, byte @Nullable [] notices) {
+        Link link = entry.link;
+        long seq = entry.seq;
         link.window.answered(entry);
         if (entry.departure != null) {
             link.pace.answered(entry.departure, clockMs.getAsLong());
@@ -360,7 +367,10 @@ public final class Outboxes {
             return seq <= taken;
         });
         done.forEach(seq -> answered(link, seq, null));
-        putOff.forEach(seq -> answered(link, seq, answers.putOff(Objects.requireNonNull(trees.entry(link, seq)))));
+        for (long seq : putOff) {
+            Entry entry = Objects.requireNonNull(trees.entry(link, seq));
+            note(entry, answers.putOff(entry));
+        }
     }
 
     /** A connection begins, and the neighbour has taken this much. */
@@ -409,7 +419,7 @@ public final class Outboxes {
         mustSync |= answers.give(clockMs.getAsLong());
         mustSync |= repairs.endIfInACircle();
         sealer.seal();
-        long lateMs = answers.spreadLate(clockMs.getAsLong());
+        long lateMs = answers.spreadLate();
         return repetitions.isDue() ? clockMs.getAsLong() : lateMs;
     }
 

@@ -71,6 +71,7 @@ public final class Pages {
             if (wasStuck != isStuck) {
                 onStuckOrFree.accept(wave);
             }
+            lateAnswers.entered(wave, isStuck);
             listener.noticed(wave);
             note(page);
         }
@@ -98,13 +99,15 @@ public final class Pages {
     public final Words words;
     Consumer<Tau> onStuckOrFree = _ -> {};
 
-    final Refinements refinements;
+    final Crowding crowding;
+    final LateAnswers lateAnswers;
 
     private final Plan plan;
     private final Batch batch;
     private final List<Link> links;
     private final Map<Integer, Page> pages = new HashMap<>();
     private final Page.Observer observer = new Observer();
+    private final Refinements refinements;
     private final Followers followers;
     private final PageRequests requests;
     private final Set<Page> changed = new LinkedHashSet<>();
@@ -114,20 +117,20 @@ public final class Pages {
         this.plan = plan;
         this.batch = batch;
         this.links = links;
-        followers = new Followers(meta, links);
+        refinements = new Refinements(batch);
+        followers = new Followers(meta, links, refinements);
         requests = new PageRequests(plan, links, this::page);
-        refinements = new Refinements(this::page, followers, wave -> {
-            activity++;
-            listener.noticed(wave);
-        });
+        crowding = new Crowding(followers);
+        lateAnswers = new LateAnswers(this, refinements, followers);
         words = new Words(batch, links);
         batch.forEach(
                 Space.PAGE.key(),
                 (key, value) -> page(Decoder.ofKey(key).integer()).load(value));
         pages.values().forEach(page -> name(page, page.name()));
+        lateAnswers.load();
     }
 
-    private Page page(int origin) {
+    Page page(int origin) {
         Page page = pages.get(origin);
         if (page == null) {
             page = new Page(origin, isEnded(origin), batch, observer);
@@ -172,9 +175,20 @@ public final class Pages {
         return page(wave.origin()).isStuck(wave);
     }
 
-    /** Of a wave that is stuck. */
+    /** Of a wave that is stuck, after all answers that are known. */
     public byte[] notices(Tau wave) {
+        return refinements.refine(wave, published(wave));
+    }
+
+    /** The same as its page has them. */
+    byte[] published(Tau wave) {
         return page(wave.origin()).notices(wave);
+    }
+
+    /** Some of a wave's notices have been answered. */
+    void refined(Tau wave) {
+        activity++;
+        listener.noticed(wave);
     }
 
     public void forEachOpen(Consumer<Tau> visitor) {
@@ -320,11 +334,11 @@ public final class Pages {
         changed.clear();
         requests.watchLinks(pages.values());
         return Math.min(
-                requests.send(nowMs), followers.tell(nowMs, refinements.isBusy() ? refinements.patienceMs() : 0));
+                requests.send(nowMs), followers.tell(nowMs, crowding.isBusy() ? crowding.shortPatienceMs() : 0));
     }
 
     boolean isIdle() {
-        return followers.isIdle() && refinements.isIdle() && requests.isIdle();
+        return followers.isIdle() && lateAnswers.isIdle() && requests.isIdle();
     }
 
     long activity() {

@@ -1,99 +1,125 @@
 package org.crosswalk.core.delivery;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 
 /**
- * Puts addressees' answers in place of their messages' notices, and passes them on. Both are true, and only the writer closes a wave.
- *
- * <p>So to refine notices only ends some waits sooner, yet every follower stores and judges the whole wave again. It therefore waits the
- * longer the more is stuck, and while peers are busy it waits until most waves have been closed anyway.
+ * Stores the answers to stuck messages, beside the pages that still have those messages' notices. A reader of a page takes each answer in
+ * place of its notices. Both are true, and only the page's writer closes a wave. So answers may come in any order, and by any way.
  */
 final class Refinements {
-    /** All notices that this peer has are to be said again no faster than this. */
-    private static final int CALM_BYTES_PER_MS = 250, BUSY_BYTES_PER_MS = 10;
-
-    private static final long CALM_MOST_MS = 1_000, BUSY_MOST_MS = 60_000;
-
-    /** An answer waits at each peer on its way, and this many are usual. */
-    private static final int HOPS = 4;
-
-    private final IntFunction<Page> pages;
-    private final Followers followers;
-    private final Consumer<Tau> onRefined;
-    private final Postponed<Tau> waves = new Postponed<>();
-    private final Map<Tau, Map<Long, byte[]>> answers = new HashMap<>();
-    private boolean isBusy;
-    private long busySinceMs;
-    private long busyUntilMs = Long.MIN_VALUE;
-
-    Refinements(IntFunction<Page> pages, Followers followers, Consumer<Tau> onRefined) {
-        this.pages = pages;
-        this.followers = followers;
-        this.onRefined = onRefined;
-    }
-
-    /**
-     * Takes whether this peer or a neighbour has lately had more work than it could do at once. After a long spell of that, peers further
-     * away most likely still have.
-     */
-    void noteBusy(boolean busy, long nowMs) {
-        if (busy) {
-            busySinceMs = isBusy ? busySinceMs : nowMs;
-            busyUntilMs = nowMs + Math.min((nowMs - busySinceMs) / 2, BUSY_MOST_MS);
+    /** What the message with this token has caused has arrived, but for these notices. */
+    record Refinement(Tau wave, long token, byte[] notices) {
+        void tell(Link link) {
+            link.say(Section.REFINE).tau(wave).fixed64(token).bytes(notices);
         }
-        isBusy = nowMs <= busyUntilMs;
-    }
 
-    boolean isBusy() {
-        return isBusy;
-    }
-
-    /** For how long news of a wave that stays stuck is gathered. In a small outage it is not. */
-    long patienceMs() {
-        long bytes = followers.noticeBytes() - Followers.FEW_BYTES;
-        return isBusy
-                ? Math.clamp(bytes / BUSY_BYTES_PER_MS, 0, BUSY_MOST_MS)
-                : Math.clamp(bytes / CALM_BYTES_PER_MS, 0, CALM_MOST_MS);
-    }
-
-    boolean isIdle() {
-        return waves.isEmpty();
-    }
-
-    void add(Tau wave, long token, byte[] by, long nowMs) {
-        if (pages.apply(wave.origin()).isStuck(wave)) {
-            waves.add(wave, nowMs);
-            answers.computeIfAbsent(wave, _ -> new HashMap<>()).put(token, by);
+        private Encoder key(Kind kind) {
+            return prefix(wave)
+                    .flag(kind == Kind.SPREAD)
+                    .fixed64(token)
+                    .fixed64(kind == Kind.SPREAD ? Rel.hash(notices) : 0);
         }
     }
 
-    /** Returns when to look again. */
-    long apply(long nowMs) {
-        return waves.takeDue(
-                nowMs, patienceMs() / HOPS, wave -> apply(wave, Objects.requireNonNull(answers.remove(wave))));
+    enum Kind {
+        /** Only this peer knows it. It keeps the latest for each message. */
+        OWN,
+        /** All who follow the page are to know it. */
+        SPREAD
     }
 
-    private void apply(Tau wave, Map<Long, byte[]> byToken) {
-        Page page = pages.apply(wave.origin());
-        if (!page.isStuck(wave)) {
-            return;
-        }
+    private final Batch batch;
+    private final Multiset<Integer> countByOrigin = HashMultiset.create();
 
-        Map<Long, byte[]> used = new LinkedHashMap<>();
-        byte[] refined = Notice.replace(page.notices(wave), byToken, used);
-        if (!used.isEmpty()) {
-            page.restate(wave, refined.length > 0 ? refined : Notice.NONE);
-            onRefined.accept(wave);
-            for (Link link : followers.audience(page)) {
-                used.forEach((token, by) ->
-                        link.say(Section.REFINE).tau(wave).fixed64(token).bytes(by));
-            }
+    Refinements(Batch batch) {
+        this.batch = batch;
+        forEachWave(wave -> countByOrigin.add(wave.origin()));
+    }
+
+    /** Once for each of its answers. */
+    void forEachWave(Consumer<Tau> visitor) {
+        batch.forEach(Space.REFINEMENT.key(), (key, _) -> visitor.accept(waveOf(key)));
+    }
+
+    /** Returns whether it is new. */
+    boolean add(Refinement answer, Kind kind) {
+        boolean isNew = !hasAny(answer.wave.origin()) || batch.get(answer.key(kind)) == null;
+        if (isNew || kind == Kind.OWN) {
+            batch.put(answer.key(kind), new Encoder().fixed64(answer.token).bytes(answer.notices));
         }
+        countByOrigin.add(answer.wave.origin(), isNew ? 1 : 0);
+        return isNew;
+    }
+
+    boolean hasAny(int origin) {
+        return countByOrigin.contains(origin);
+    }
+
+    List<Refinement> of(Tau wave, Kind kind) {
+        List<Refinement> answers = new ArrayList<>(0);
+        if (hasAny(wave.origin())) {
+            batch.forEach(prefix(wave).flag(kind == Kind.SPREAD), (_, record) -> {
+                Decoder in = new Decoder(record);
+                answers.add(new Refinement(wave, in.fixed64(), in.bytes()));
+            });
+        }
+        return answers;
+    }
+
+    /** What is left of a wave's notices after the answers that are spread. Of two to one message, the shorter counts. */
+    byte[] refine(Tau wave, byte[] notices) {
+        Map<Long, byte[]> byToken = new HashMap<>();
+        for (Refinement answer : of(wave, Kind.SPREAD)) {
+            byToken.merge(answer.token, answer.notices, (one, other) -> other.length < one.length ? other : one);
+        }
+        byte[] refined = byToken.isEmpty() ? notices : Notice.replace(notices, byToken);
+        return refined.length > 0 ? refined : Notice.NONE;
+    }
+
+    /** The first wave of an origin from this one on that has answers, or the greatest tau. */
+    Tau firstFrom(int origin, Tau from) {
+        Tau[] found = {Tau.NEVER};
+        if (hasAny(origin)) {
+            batch.scan(prefix(origin), prefix(origin).tau(from), (key, _) -> {
+                found[0] = waveOf(key);
+                return false;
+            });
+        }
+        return found[0];
+    }
+
+    void drop(Tau wave) {
+        if (hasAny(wave.origin())) {
+            List<byte[]> keys = new ArrayList<>();
+            batch.forEach(prefix(wave), (key, _) -> keys.add(key));
+            keys.forEach(batch::delete);
+            countByOrigin.remove(wave.origin(), keys.size());
+        }
+    }
+
+    private static Tau waveOf(byte[] key) {
+        Decoder in = Decoder.ofKey(key);
+        in.number();
+        return in.tau();
+    }
+
+    private static Encoder prefix(int origin) {
+        return Space.REFINEMENT.key().number(origin);
+    }
+
+    private static Encoder prefix(Tau wave) {
+        return prefix(wave.origin()).tau(wave);
     }
 }

@@ -46,7 +46,9 @@ final class Trees {
             Decoder in = new Decoder(record);
             int feed = in.integer();
             if (feed != NO_CAUSE && batch.get(feed == ROOT ? rootKey(in.tau()) : debtKey(feed, in.number())) == null) {
-                open.accept(read(link, seq, record, null));
+                Entry entry = read(link, seq, record, null);
+                Objects.requireNonNull(entry.cause).resume(Message.waveOf(body(entry)));
+                open.accept(entry);
             }
         });
     }

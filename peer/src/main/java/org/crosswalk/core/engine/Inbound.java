@@ -224,6 +224,9 @@ final class Inbound implements Delivery.Taker {
                 KeptCorrections.during(core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing));
         KeptCorrections.keep(core, parents.toLog(), arrival, firing);
         arrival.restsOn(rests);
+        if (kind == Arrival.Kind.REMOTE) {
+            firing.restingOn(rests);
+        }
         core.gate.file(arrival, !isRecovering);
         if (isRecovering) {
             arrival.main().uncover(core.visibility, core.batch);

@@ -147,6 +147,9 @@ abstract sealed class Job {
 
     private static Job read(Core core, long id, Decoder in) {
         Cause cause = new Cause(core.delivery.outboxes.readCause(in), in.integer(), in.tau());
+        if (cause.debt() instanceof Debt debt) {
+            debt.resume(cause.wave());
+        }
         Decoder cursor = new Decoder(requireNonNull(core.batch.get(key(CURSOR, id))));
         return switch (in.octet()) {
             case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, in, cursor));

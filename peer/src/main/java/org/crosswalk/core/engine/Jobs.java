@@ -292,7 +292,9 @@ final class Jobs {
     private void send(Link link, Cause cause, Set<Tau> rests, List<Change> said) {
         List<Change> changes = core.recovery.lackedBy(link, said);
         if (!changes.isEmpty()) {
-            Set<Tau> needs = cause.isRepair() ? core.recovery.needsOfRepair(link, cause.wave(), changes) : rests;
+            Set<Tau> needs = cause.isRepair()
+                    ? core.recovery.needsOfRepair(link, cause.wave(), changes)
+                    : Sets.difference(rests, Set.of(cause.wave()));
             outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), needs, changes);
             core.claimsSent += changes.size();
             pacing.noteSent(cause, changes.size());

@@ -9,6 +9,7 @@ import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Mapping.Term;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class Provenance {
         for (int atom = 0; atom < rule.body.size(); atom++) {
             if (atom != target.anchor) {
                 route = joinParent(atom, route, homes);
-                restOn(derivation.row(atom));
+                restOn(atom);
             }
         }
         for (int column : target.identity) {
@@ -193,9 +194,18 @@ final class Provenance {
     }
 
     /** Readers count the matches of a counted row themselves. */
-    private void restOn(Image row) {
-        if (!target.isCounted && (row.own() != null || !row.rel().isParent)) {
+    private void restOn(int atom) {
+        if (target.isCounted) {
+            return;
+        }
+        Image row = derivation.row(atom);
+        if (row.own() != null || !row.rel().isParent) {
             speaker.rests.merge(target.peer, Stamps.of(row.life().since), Stamps::with);
+        }
+        for (Term term : rule.terms[atom]) {
+            if (!row.winner(term.column()).isInsert()) {
+                speaker.rests.merge(target.peer, row.winner(term.column()).needs(), Stamps::with);
+            }
         }
     }
 

@@ -1,11 +1,13 @@
 package org.crosswalk.core.replay;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Stamps;
@@ -40,6 +42,9 @@ public final class Firing {
     /** The tau from which other firings have run its speakers since it was woken. Forgetting one only costs work. */
     private final Map<Key, Tau> runByOthers = new HashMap<>();
 
+    /** The transactions that its causes rest on. So does all that it says. */
+    private final Set<Tau> inherited = new TreeSet<>();
+
     /** So many of the first slots are of rows that have ended or changed. They are run first, or a relay would join new rows with ones that are to go. */
     private int ending;
     /** The last reader of the first slot that has been run. */
@@ -67,6 +72,11 @@ public final class Firing {
     void beginWith(Set<Long> ended) {
         ended.forEach(slot -> slots.putFirst(slot, slots.get(slot)));
         ending = ended.size();
+    }
+
+    public Firing restingOn(Collection<Tau> transactions) {
+        inherited.addAll(transactions);
+        return this;
     }
 
     /** Whether it is another's {@link Slice#afterLull}. */
@@ -116,6 +126,7 @@ public final class Firing {
     /** Takes on another's work. Its stored record is then out of date. */
     public void absorb(Firing other) {
         runByOthers.clear();
+        inherited.addAll(other.inherited);
         ending = slots.isEmpty() ? other.ending : ending;
         if (!slots.isEmpty() && other.slots.containsKey(slots.firstEntry().getKey())) {
             lastDone = null;
@@ -143,6 +154,8 @@ public final class Firing {
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
+        inherited.removeIf(replay.rows.isUnsettled.negate());
+        run.slice.restAllOn(inherited);
         return run.slice.summed();
     }
 
@@ -234,12 +247,12 @@ public final class Firing {
             if (!rerun.stoppedAt().equals(Tau.NEVER)) {
                 replay.paced.add(speaker);
                 slice.beyondHorizon
-                        .computeIfAbsent(rerun.stoppedAt(), _ -> new Firing(replay, side))
+                        .computeIfAbsent(rerun.stoppedAt(), _ -> new Firing(replay, side).restingOn(inherited))
                         .wake(speaker, rerun.stoppedAt(), edit);
             }
             if (!rerun.putOffFrom().equals(Tau.NEVER)) {
                 if (slice.afterLull == null) {
-                    slice.afterLull = new Firing(replay, side, true);
+                    slice.afterLull = new Firing(replay, side, true).restingOn(inherited);
                 }
                 slice.afterLull.wake(speaker, rerun.putOffFrom(), edit);
                 replay.wary.add(speaker);
@@ -269,7 +282,9 @@ public final class Firing {
     /** What is left to do. That only shrinks from its front, so the cursor need only count. */
     public Encoder write(Encoder out) {
         out.list(speakers.entrySet(), each -> write(out.bytes(each.getKey().bytes()), each.getValue()));
-        return out.list(slots.entrySet(), each -> write(out.fixed64(each.getKey()), each.getValue()));
+        out.list(slots.entrySet(), each -> write(out.fixed64(each.getKey()), each.getValue()));
+        inherited.forEach(out::tau);
+        return out;
     }
 
     private static void write(Encoder out, Cause cause) {
@@ -289,6 +304,9 @@ public final class Firing {
         }
         for (int left = in.count(); left > 0; left--) {
             firing.wakeReaders(in.fixed64(), in.tau(), in.integer(), ALL_TABLES);
+        }
+        while (in.hasMore()) {
+            firing.inherited.add(in.tau());
         }
         for (SequencedMap<?, Cause> work : List.of(firing.speakers, firing.slots)) {
             for (int left = cursor.integer(); work.size() > left; ) {

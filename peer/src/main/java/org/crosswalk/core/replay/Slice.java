@@ -72,6 +72,10 @@ public final class Slice {
         rests.computeIfAbsent(peer, _ -> new TreeSet<>()).add(txn);
     }
 
+    void restAllOn(Set<Tau> transactions) {
+        transactions.forEach(txn -> changes.keySet().forEach(peer -> restOn(peer, txn)));
+    }
+
     /** Many speakers' matches of one gathered claim travel as one change. */
     Slice summed() {
         for (List<Change> ofPeer : changes.values()) {

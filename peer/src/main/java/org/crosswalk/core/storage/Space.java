@@ -46,6 +46,7 @@ public enum Space {
     STUCK('w'),
     PAGE('e'),
     NOTICE('b'),
+    REFINEMENT('%'),
     RIDER('R'),
     WORD('W'),
     TRAIL('T'),

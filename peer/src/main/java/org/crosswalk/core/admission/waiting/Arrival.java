@@ -11,11 +11,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.crosswalk.core.admission.Excuse;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.waiting.RemovalChecks.Removal;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -43,6 +46,9 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     private record Match(long tally, Tau tau, Tau member) {}
 
+    /** What is to be done if a removal turns out to leave a copy. */
+    private record Unjudged(Removal removal, Runnable ifCopyIsLeft) {}
+
     private final Gate gate;
     private final Visibility visibility;
     private final Replay replay;
@@ -53,6 +59,10 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     private final Map<Tau, PendingWrite> writes = new LinkedHashMap<>(2);
     private final List<Change> mayOverrule = new ArrayList<>(0);
+    private final List<Unjudged> unjudged = new ArrayList<>(0);
+    private final SetMultimap<Tau, Integer> undermined = HashMultimap.create(0, 1);
+    private final Set<Tau> undoneEchoes = new TreeSet<>();
+    private final RemovalChecks removals;
     private final @Nullable RepairTies ties;
     private long roundBegan;
 
@@ -72,6 +82,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         this.via = via;
         ties = kind == Kind.REPAIR ? new RepairTies() : null;
         this.visibility = visibility;
+        removals = new RemovalChecks(gate.plan(), replay.rows, visibility);
     }
 
     /** Each round of the rules within this peer has new serials. */
@@ -98,6 +109,11 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     /** Once all its changes are stored. */
     void finish(Collection<Tau> openRepairs) {
+        for (Unjudged each : unjudged) {
+            if (!removals.leavesNoCopy(each.removal)) {
+                each.ifCopyIsLeft.run();
+            }
+        }
         if (ties != null) {
             ties.tie(main(), writes(), gate::isOpen, openRepairs, this::write);
         }
@@ -105,6 +121,16 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
 
     Collection<PendingWrite> writes() {
         return writes.values();
+    }
+
+    /** By wave that is still to show: the tables in which its excuses no longer hold. */
+    SetMultimap<Tau, Integer> undermined() {
+        return undermined;
+    }
+
+    /** Of an own undo: the own waves whose echoes are in its rows, and are still to show. */
+    Set<Tau> undoneEchoes() {
+        return undoneEchoes;
     }
 
     /** The changes that {@link Constants} must check once all are stored. */
@@ -141,6 +167,11 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
             }
         }
         noteExcuse(write, change);
+        if (kind == Kind.REMOTE || kind == Kind.REPAIR) {
+            noteLaterRemovals(write, row, change);
+        } else if (kind == Kind.OWN && change.kind == State.UNDO) {
+            noteEchoesOfUndone(row);
+        }
         if (kind == Kind.REMOTE) {
             gate.staleRows().addPassed(row, change, write.staleRows());
         }
@@ -182,17 +213,26 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 (kind == Kind.REPAIR || (kind == Kind.SUPPLY && write.wave().equals(change.txn)))
                         && change.count > 0
                         && NoticeWriter.birth(change).clock() > 1;
-        if ((kind == Kind.REMOTE || isRepeated)
-                && Excuse.of(
-                                gate.plan(),
-                                change,
-                                isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit),
-                                via)
-                        instanceof Excuse excuse) {
-            write.excuses().add(excuse);
-            if (kind == Kind.REPAIR) {
-                main().excuses().add(excuse);
-            }
+        if (kind != Kind.REMOTE && !isRepeated) {
+            return;
+        }
+        Tau edit = isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit);
+        if (Excuse.of(gate.plan(), change, edit, via) instanceof Excuse excuse) {
+            add(write, excuse);
+        }
+        if (change.count > 0
+                && !change.rel.isBindings()
+                && RemovalChecks.isRemoval(change.kind, change.body, change.txn)) {
+            unjudged.add(new Unjudged(
+                    new Removal(change.rel, change.row, change.kind, change.body, change.txn),
+                    () -> add(write, Excuse.denial(edit, change, via))));
+        }
+    }
+
+    private void add(PendingWrite write, Excuse excuse) {
+        write.excuses().add(excuse);
+        if (kind == Kind.REPAIR) {
+            main().excuses().add(excuse);
         }
     }
 
@@ -225,6 +265,40 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 precedeLater(write, row, change);
             }
             needEarlier(write, row, change);
+        }
+    }
+
+    /** A change may be a copy of what a removal that has overtaken it takes away. If that shows, the two must meet. Else it has not arrived after all. */
+    private void noteLaterRemovals(PendingWrite write, Row row, Change change) {
+        if (change.kind == Change.COUNT
+                || row.rel.isBindings()
+                || row.events.isEmpty()
+                || row.events.getLast().tau.isBefore(write.wave())) {
+            return;
+        }
+        if (!gate.isOpen(write.wave())) {
+            removals.shownFrom(write.wave(), row).filter(gate::isUnsettled).forEach(write.needs()::add);
+        }
+        RemovalChecks.from(write.wave(), row).forEach(event -> {
+            if ((event.feed() != change.feed || change.count < 0)
+                    && event.txn.isAfter(write.wave())
+                    && visibility.pendingWave(event.born) instanceof Tau remover
+                    && !remover.equals(write.wave())) {
+                unjudged.add(new Unjudged(
+                        new Removal(row.rel, row.key, event.kind, event.body, event.txn),
+                        () -> undermined.put(remover, row.rel.index)));
+            }
+        });
+    }
+
+    private void noteEchoesOfUndone(Row row) {
+        for (Event event : row.events) {
+            if (event.feed() > 1
+                    && visibility.pendingWave(event.born) instanceof Tau echo
+                    && echo.origin() == wave.origin()
+                    && !echo.equals(wave)) {
+                undoneEchoes.add(echo);
+            }
         }
     }
 

@@ -1,8 +1,14 @@
 package org.crosswalk.core.admission.waiting;
 
+import com.google.common.collect.Iterables;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.core.admission.Excuse;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.meaning.Plan;
@@ -22,6 +28,7 @@ final class Completeness {
     private final LocalFacts facts;
     private final OpenGuards guards;
     private final StaleRows staleRows;
+    private final RemovalChecks removals;
 
     Completeness(
             Plan plan,
@@ -30,7 +37,9 @@ final class Completeness {
             Constants constants,
             LocalFacts facts,
             OpenGuards guards,
-            StaleRows staleRows) {
+            StaleRows staleRows,
+            RemovalChecks removals) {
+        this.removals = removals;
         this.plan = plan;
         this.batch = batch;
         this.pages = pages;
@@ -47,26 +56,58 @@ final class Completeness {
     @Nullable
     Absence absence(OpenWave wave, boolean isRecovering) {
         if (wave.stamp.origin() == plan.self) {
-            return null;
+            return absenceOfRemoval(wave);
         }
         if (pages.isStuck(wave.stamp) && !(wave.hasShown && wave.writes.isEmpty())) {
             wave.stuckNeeds.clear();
-            MissedChanges missed = new MissedChanges(
-                    plan,
-                    constants.reach(),
-                    facts,
-                    guards,
-                    wave.stamp,
-                    excuses(wave),
-                    isRecovering ? wave.stamp : Tau.NEVER);
-            for (Notice notice : missed.among(Notice.read(pages.notices(wave.stamp)))) {
+            for (Notice notice : missed(wave.stamp, excuses(wave), isRecovering ? wave.stamp : Tau.NEVER)) {
                 if (notice.insert().isNone()) {
                     return Absence.of(notice);
                 }
                 wave.stuckNeeds.add(notice.insert());
             }
         }
-        return wave.hasShown ? null : staleRows.absence(wave);
+        return wave.hasShown ? absenceOfRemoval(wave) : staleRows.absence(wave);
+    }
+
+    private List<Notice> missed(Tau wave, Set<Excuse> excuses, Tau guardsUpTo) {
+        return new MissedChanges(plan, constants.reach(), facts, guards, wave, excuses, guardsUpTo)
+                .among(Notice.read(pages.notices(wave)));
+    }
+
+    /** Late parts that would undo a removal wait for the rest of it, and for their own rest. Returns where that is stuck, or null. */
+    private @Nullable Absence absenceOfRemoval(OpenWave late) {
+        Set<Tau> awaited = new TreeSet<>();
+        for (PendingWrite write : late.writes) {
+            for (Tau remover : write.needs()) {
+                if (remover.isAtLeast(late.stamp)
+                        && !awaited.contains(remover)
+                        && (pages.isStuck(remover) || pages.isStuck(late.stamp))
+                        && removals.wouldDisturb(write, remover)) {
+                    Collections.addAll(awaited, remover, late.stamp);
+                }
+            }
+        }
+        for (Tau wave : Iterables.filter(awaited, pages::isStuck)) {
+            for (Notice notice : Notice.read(pages.notices(wave))) {
+                if (notice.insert().isNone() && mayComeByAnyRoute(notice)) {
+                    staleRows.await(wave, late.stamp);
+                    return Absence.of(notice);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Echoes count too. */
+    private boolean mayComeByAnyRoute(Notice notice) {
+        return notice.placeholder() == null
+                && (!constants.reach().knows(notice.head())
+                        || constants
+                                .reach()
+                                .atMost(notice.head(), Effect.ENDS)
+                                .findAny()
+                                .isPresent());
     }
 
     private Set<Excuse> excuses(OpenWave wave) {

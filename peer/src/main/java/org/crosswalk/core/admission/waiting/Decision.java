@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -84,6 +85,7 @@ final class Decision {
         Deque<OpenWave> toJudge = new ArrayDeque<>(waves.active());
         Multiset<Integer> judgedBytes = HashMultiset.create();
         while (toJudge.poll() instanceof OpenWave wave) {
+            Absence before = wave.absence();
             if (wave.state() == WaveState.UNDECIDED && hadShown.test(wave.stamp)) {
                 wave.hadShown = true;
                 wave.become(WaveState.COMPLETE);
@@ -92,7 +94,8 @@ final class Decision {
             } else if (wave.state() == WaveState.UNDECIDED) {
                 wakeAtMs = nowMs;
             }
-            if (!wave.state().isParked() && !wave.waiters.isEmpty()) {
+            // Those behind it name what it waits for.
+            if (!wave.state().isParked() || !Objects.equals(wave.absence(), before)) {
                 wakeWaiters(wave, toJudge);
             }
         }

@@ -42,10 +42,6 @@ public final class Gate implements Pages.Listener {
     private final Completeness completeness;
     private final Decision decision;
 
-    // By origin: the marks that it has heard of up to the last decision, and since.
-    private final Map<Integer, Tau> decidedMarks = new HashMap<>();
-    private final Map<Integer, Tau> newMarks = new HashMap<>();
-
     private boolean isLoaded;
     private boolean hasNews;
     private long nowMs;
@@ -67,7 +63,8 @@ public final class Gate implements Pages.Listener {
         staleRows = new StaleRows(plan, batch, constants);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
-        completeness = new Completeness(plan, batch, pages, constants, facts, openGuards, staleRows);
+        completeness = new Completeness(
+                plan, batch, pages, constants, facts, openGuards, staleRows, new RemovalChecks(plan, rows, visibility));
         decision = new Decision(waves, precedence, completeness, pages);
         load();
     }
@@ -171,6 +168,14 @@ public final class Gate implements Pages.Listener {
         Tau main = arrival.main().wave();
         arrival.finish(precedence.openRepairs());
         constants.check(arrival.mayOverrule());
+        arrival.undermined()
+                .forEach((stamp, table) ->
+                        amend(stamp, write -> write.excuses().removeIf(excuse -> excuse.table() == table)));
+        arrival.undoneEchoes()
+                .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
+        if (!arrival.undoneEchoes().isEmpty()) {
+            wake(main);
+        }
         for (PendingWrite write : arrival.writes()) {
             write.saveParts(batch);
             for (Tau txn : write.transactions()) {
@@ -184,6 +189,17 @@ public final class Gate implements Pages.Listener {
             if (mainWaits || !write.wave().equals(main)) {
                 write.save(batch);
                 attach(write);
+            }
+        }
+    }
+
+    /** Has a wave judged again, after a change of its writes that says whether it has changed one. */
+    private void amend(Tau stamp, Predicate<PendingWrite> change) {
+        OpenWave wave = wake(stamp);
+        wave.doubt();
+        for (PendingWrite write : wave.writes) {
+            if (change.test(write)) {
+                write.save(batch);
             }
         }
     }
@@ -224,7 +240,11 @@ public final class Gate implements Pages.Listener {
     }
 
     private void attach(PendingWrite write) {
-        wake(write.wave()).writes.add(write);
+        OpenWave wave = wake(write.wave());
+        wave.writes.add(write);
+        if (write.needs().stream().anyMatch(write.wave()::isAtMost)) {
+            wave.doubt();
+        }
         pages.keepFollowing(write.wave().origin());
         for (Tau need : write.needs()) {
             if ((!pages.isSealed(need) || precedence.isLeftToRepair(need)) && waves.get(need) == null) {
@@ -250,13 +270,7 @@ public final class Gate implements Pages.Listener {
         return !isRecovering
                 && !precedence.isLeftToRepair(stamp)
                 && pages.isSealed(stamp)
-                && (pages.isStuck(stamp) ? completeness.hasShownWhileStuck(stamp) : isLoaded && !isJustSealed(stamp));
-    }
-
-    /** A laptop can get a wave in one frame with its seal. */
-    private boolean isJustSealed(Tau stamp) {
-        return newMarks.containsKey(stamp.origin())
-                && stamp.isAfter(decidedMarks.getOrDefault(stamp.origin(), Tau.NONE));
+                && (pages.isStuck(stamp) ? completeness.hasShownWhileStuck(stamp) : isLoaded);
     }
 
     @Override
@@ -274,10 +288,7 @@ public final class Gate implements Pages.Listener {
             }
         }
         if (stamp.origin() != plan.self && (isStuck || waves.get(stamp) != null)) {
-            OpenWave wave = wake(stamp);
-            if (wave.state() == WaveState.COMPLETE) {
-                wave.become(WaveState.UNDECIDED);
-            }
+            wake(stamp).doubt();
         }
         if (!isStuck) {
             completeness.noLongerStuck(stamp);
@@ -294,7 +305,6 @@ public final class Gate implements Pages.Listener {
     @Override
     public void sealed(int origin, Tau upTo) {
         hasNews = true;
-        newMarks.put(origin, upTo);
         decision.takeOverdue(origin, upTo).forEach(this::wake);
     }
 
@@ -333,8 +343,6 @@ public final class Gate implements Pages.Listener {
             }
         }
         hasNews = false;
-        decidedMarks.putAll(newMarks);
-        newMarks.clear();
         return shown;
     }
 

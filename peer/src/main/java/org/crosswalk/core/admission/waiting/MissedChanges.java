@@ -136,6 +136,7 @@ final class MissedChanges {
     private boolean isExcused(Notice notice, int effect, Place place) {
         List<Excuse> excuses = new ArrayList<>(excusesByEdit.getOrDefault(Excuse.ofEdit(notice.edit()), List.of()));
         excuses.addAll(notice.birth().clock() > 1 ? excusesByEdit.getOrDefault(notice.birth(), List.of()) : List.of());
+        List.copyOf(excuses).forEach(denial -> excuses.removeIf(denial::denies));
         return excuses.stream().anyMatch(excuse -> covers(excuse, notice, effect, place))
                 || (excuses.stream().anyMatch(excuse -> facts.refers(excuse.table(), place.table()))
                         && hasParents(effect, place));
@@ -144,6 +145,7 @@ final class MissedChanges {
     private boolean covers(Excuse excuse, Notice notice, int effect, Place place) {
         if (excuse.via() == Notice.via(notice.from(), notice.to())
                 || excuse.table() != place.table()
+                || (effect == Effect.ENDS && !excuse.standsForEnd(isOfOlderRow(notice)))
                 || (effect == Effect.ERASES && excuse.kind() != State.END && excuse.kind() != State.ERASE)) {
             return false;
         }
@@ -151,6 +153,10 @@ final class MissedChanges {
         boolean isKept = Effect.isCarried(place.effect()) && excuse.kind() == State.CHANGE;
         return !place.isColumn()
                 || (reach.gives(excuse.head(), place.column()) && (isKept || excuse.hasWritten(place.column())));
+    }
+
+    private boolean isOfOlderRow(Notice notice) {
+        return notice.birth().isSome() && notice.birth().isBefore(wave);
     }
 
     /** A row that has come has its parents here. To repeat them is no news, unless it fills a cell, or the row takes them away. */

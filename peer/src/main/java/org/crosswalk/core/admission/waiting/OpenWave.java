@@ -52,6 +52,13 @@ final class OpenWave {
         state = next;
     }
 
+    /** For an active one that may lack something after all. */
+    void doubt() {
+        if (state == WaveState.COMPLETE) {
+            become(WaveState.UNDECIDED);
+        }
+    }
+
     /** What it was last found to wait for, or null if it has never waited for a peer. */
     @Nullable
     Absence absence() {

@@ -131,6 +131,13 @@ final class StaleRows {
         return before.waiters;
     }
 
+    /** Has a wave judged again when there is news of a stuck one. */
+    void await(Tau stuck, Tau waiter) {
+        Stuck known = Objects.requireNonNullElseGet(byWave.get(stuck), () -> new Stuck(Set.of(), new TreeSet<>()));
+        known.waiters.add(waiter);
+        byWave.put(stuck, known);
+    }
+
     /** Adds the rows of other peers that a change has come through, and the rows here whose key it takes. */
     void addPassed(Row target, Change change, Set<Long> passed) {
         if (change.count < 0 || change.kind == State.END) {
@@ -185,7 +192,7 @@ final class StaleRows {
                             .filter(ender -> ender.origin() == wave.stamp.origin())
                             .forEach(wave.stuckNeeds::add);
                 } else if (stuck.firstKey().isBefore(wave.stamp)) {
-                    Objects.requireNonNull(byWave.get(stuck.firstKey())).waiters.add(wave.stamp);
+                    await(stuck.firstKey(), wave.stamp);
                     return stuck.firstEntry().getValue();
                 }
             }

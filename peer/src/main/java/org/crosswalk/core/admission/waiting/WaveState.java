@@ -9,7 +9,7 @@ package org.crosswalk.core.admission.waiting;
  *            -> COMPLETE    it is sealed, and nothing of it is missed here
  * OVERDUE    -> UNDECIDED   its seal, or more of it, has come
  * INCOMPLETE -> UNDECIDED   its notices have changed, or more of it has come
- * COMPLETE   -> UNDECIDED   its notices have changed
+ * COMPLETE   -> UNDECIDED   its notices have changed, or it has met a removal
  *            -> BEHIND      it needs a wave that is parked
  *            -> ADMITTED    all that it needs is admitted with it, or was before
  * BEHIND     -> COMPLETE    that wave is no longer parked, or more of this one has come

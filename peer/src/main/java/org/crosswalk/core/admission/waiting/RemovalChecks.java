@@ -1,0 +1,110 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new value beats the older ones on every route. A <i>removal</i> need not: a NULL, an undo and some deletes take away only their own
+ * route's word. So a removal counts as arrived only if no copy of what it removes is left here. And once it shows, a copy that comes late
+ * must wait for the removal that follows it.
+ */
+record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
+    record Removal(Rel rel, List<Value> key, int kind, Claim body, Tau txn) {}
+
+    static boolean isRemoval(int kind, Claim body, Tau txn) {
+        return switch (kind) {
+            case State.END, State.ERASE, State.UNDO -> true;
+            case State.CHANGE, State.EDIT -> removedColumns(body, txn).findAny().isPresent();
+            default -> false;
+        };
+    }
+
+    /** Those that an update clears. If it enters nothing, also those that it no longer gives, or gives an older value. */
+    private static IntStream removedColumns(Claim update, Tau txn) {
+        Cell[] cells = update.cells();
+        boolean enters = Arrays.stream(cells).anyMatch(cell -> hasNewValue(cell, txn));
+        return IntStream.range(0, cells.length)
+                .filter(column -> cells[column] instanceof Cell cell
+                        && !hasNewValue(cell, txn)
+                        && !(enters && cell.age().isBefore(txn)));
+    }
+
+    private static boolean hasNewValue(@Nullable Cell chain, Tau txn) {
+        return chain != null
+                && ((!(chain.value() instanceof Value.Null) && !chain.age().isBefore(txn))
+                        || hasNewValue(chain.next(), txn));
+    }
+
+    /** Whether a removal has had its effect. All of its message is stored. */
+    boolean leavesNoCopy(Removal removal) {
+        int width = removal.body.cells().length;
+        if (!(new Tables(plan, rows.present()).row(removal.rel, removal.key) instanceof Image now)) {
+            return true;
+        }
+        return switch (removal.kind) {
+            case State.CHANGE ->
+                removedColumns(removal.body, removal.txn).allMatch(column -> isPastOlder(now, column, removal.txn));
+            case State.ERASE ->
+                width > 0 ? isPastOlder(now, width - 1, removal.txn) : !hasEarlierWordOf(now, removal.txn);
+            default -> !removal.body.exists() || !hasEarlierWordOf(now, removal.txn);
+        };
+    }
+
+    /** Whether a column has no entered value, or one that is no older than this transaction. */
+    private static boolean isPastOlder(Image row, int column, Tau txn) {
+        return row.winner(column).kind().compareTo(Cell.Kind.DEFAULT) <= 0
+                || row.cells().get(column).stream().anyMatch(cell -> hasNewValue(cell, txn));
+    }
+
+    private static boolean hasEarlierWordOf(Image row, Tau txn) {
+        return IntStream.range(0, row.values().length)
+                .mapToObj(row::winner)
+                .anyMatch(cell ->
+                        cell.author().origin() == txn.origin() && cell.age().isBefore(txn));
+    }
+
+    /** The removals in a row, from this transaction's on. */
+    static Stream<Event> from(Tau txn, Row row) {
+        return row.events.reversed().stream()
+                .takeWhile(event -> event.tau.isAtLeast(txn))
+                .filter(event -> isRemoval(event.kind, event.body, event.txn));
+    }
+
+    /** The transactions of those that show. */
+    Stream<Tau> shownFrom(Tau txn, Row row) {
+        return from(txn, row).filter(visibility::shows).map(event -> event.txn);
+    }
+
+    /** Whether a write would change a row in which that transaction's removal shows. */
+    boolean wouldDisturb(PendingWrite write, Tau remover) {
+        Tables tables = new Tables(plan, rows.present());
+        return write.parts(rows.batch).stream()
+                .flatMap(part -> part.rows().stream())
+                .map(rows::get)
+                .filter(row -> shownFrom(write.wave(), row).anyMatch(remover::equals))
+                .anyMatch(row -> !values(tables, row).equals(values(visibility.tables(), row)));
+    }
+
+    private static List<Value> values(Tables tables, Row row) {
+        return !row.rel.isBindings() && tables.row(row.rel, row.key) instanceof Image image
+                ? Arrays.asList(image.values())
+                : List.of();
+    }
+}
