@@ -62,7 +62,7 @@ class FormatsTest implements Observer {
         assertAsRecorded(sent, "sent-" + Wire.VERSION + ".txt");
     }
 
-    /** Those of a data folder that are not RocksDB's. */
+    /** Those of a data folder that are not RocksDB's. The log of batches has random markers, and its own test pins it. */
     private void noteOwnFiles(Path folder) throws IOException {
         NativeLibraries.load();
         try (DataFolder data = DataFolder.open(folder, "north");
@@ -72,7 +72,7 @@ class FormatsTest implements Observer {
             store.sync();
             try (Stream<Path> files = Files.walk(folder)) {
                 for (Path file : files.filter(Files::isRegularFile).toList()) {
-                    if (file.getFileName().toString().matches("[a-z].*")) {
+                    if (file.getFileName().toString().matches("(?!batches-)[a-z].*")) {
                         note(stored, "file " + folder.relativize(file), new byte[0], Files.readAllBytes(file));
                     }
                 }

@@ -8,10 +8,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,12 +34,21 @@ final class BatchLog implements AutoCloseable {
     /** Like the mark, but never synced. It is for the syncs that leave the mark behind, and outlasts only a crash of the process. */
     private static final String HINT = "synced-hint-v1";
 
-    private static final Pattern NAME = Pattern.compile("batches-v1-(\\d{1,18})\\.log");
+    /** @param marker in hexadecimal, and empty until format 11 */
+    private record Name(long firstNumber, String marker) {
+        static final Pattern PATTERN = Pattern.compile("batches-(?:v1|v2-([0-9a-f]{16}))-(\\d{1,18})\\.log");
+
+        String text() {
+            return "batches-" + (marker.isEmpty() ? "v1" : "v2-" + marker) + "-" + firstNumber + ".log";
+        }
+    }
+
+    private static final SecureRandom MARKERS = new SecureRandom();
 
     private final Path folder;
     private final SyncMark mark;
     private final ByteBuffer tail = Segment.newTail();
-    private final NavigableSet<Long> firstNumbers = new TreeSet<>();
+    private final List<Name> names = new ArrayList<>();
     private Segment segment;
     private long last;
     private long synced;
@@ -54,8 +65,8 @@ final class BatchLog implements AutoCloseable {
         mark = new SyncMark(folder.resolve(MARK));
         try {
             mark.write(flushed);
-            for (long first : firstNumbersIn(folder)) {
-                Files.delete(folder.resolve(name(first)));
+            for (Name name : namesIn(folder)) {
+                Files.delete(folder.resolve(name.text()));
             }
             segment = beginSegment();
         } catch (IOException e) {
@@ -72,8 +83,10 @@ final class BatchLog implements AutoCloseable {
     static List<byte[]> readAfter(Path folder, long flushed) throws IOException {
         List<byte[]> unflushed = new ArrayList<>();
         long synced = Math.max(SyncMark.read(folder.resolve(MARK)), SyncMark.read(folder.resolve(HINT)));
-        for (long first : firstNumbersIn(folder)) {
-            Segment.Found found = Segment.read(folder.resolve(name(first)), first);
+        for (Name name : namesIn(folder)) {
+            long first = name.firstNumber;
+            Segment.Found found = Segment.read(
+                    folder.resolve(name.text()), first, HexFormat.of().parseHex(name.marker));
             long known = flushed + unflushed.size() + 1 - first;
             if (known >= 0) {
                 found.batches().stream().skip(known).forEach(unflushed::add);
@@ -87,7 +100,7 @@ final class BatchLog implements AutoCloseable {
     }
 
     static boolean isIn(Path folder) throws IOException {
-        return Files.exists(folder.resolve(MARK)) || !firstNumbersIn(folder).isEmpty();
+        return Files.exists(folder.resolve(MARK)) || !namesIn(folder).isEmpty();
     }
 
     long nextNumber() {
@@ -132,8 +145,8 @@ final class BatchLog implements AutoCloseable {
         sync();
         segment.close();
         segment = beginSegment();
-        while (firstNumbers.size() > 1 && firstNumbers.higher(firstNumbers.first()) <= flushed + 1) {
-            Files.delete(folder.resolve(name(firstNumbers.removeFirst())));
+        while (names.size() > 1 && names.get(1).firstNumber <= flushed + 1) {
+            Files.delete(folder.resolve(names.removeFirst().text()));
         }
     }
 
@@ -146,21 +159,18 @@ final class BatchLog implements AutoCloseable {
     }
 
     private Segment beginSegment() throws IOException {
-        boolean isFirst = firstNumbers.isEmpty();
-        firstNumbers.add(nextNumber());
-        return new Segment(folder, name(nextNumber()), tail, isFirst);
+        byte[] marker = new byte[Segment.MARKER_BYTES];
+        MARKERS.nextBytes(marker);
+        names.add(new Name(nextNumber(), HexFormat.of().formatHex(marker)));
+        return new Segment(folder, names.getLast().text(), marker, tail, names.size() == 1);
     }
 
-    private static String name(long firstNumber) {
-        return "batches-v1-" + firstNumber + ".log";
-    }
-
-    private static List<Long> firstNumbersIn(Path folder) throws IOException {
+    private static List<Name> namesIn(Path folder) throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.map(file -> NAME.matcher(file.getFileName().toString()))
+            return files.map(file -> Name.PATTERN.matcher(file.getFileName().toString()))
                     .filter(Matcher::matches)
-                    .map(name -> Long.valueOf(name.group(1)))
-                    .sorted()
+                    .map(name -> new Name(Long.parseLong(name.group(2)), Objects.requireNonNullElse(name.group(1), "")))
+                    .sorted(Comparator.comparingLong(Name::firstNumber))
                     .toList();
         }
     }

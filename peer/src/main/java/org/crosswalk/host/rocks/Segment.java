@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -13,8 +14,9 @@ import org.crosswalk.host.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the {@link BatchLog}: records, and then zeros. A record is a CRC-32C of the rest of it, the length of its
- * batch, its number, the last number that had been synced when it was written, and the batch.
+ * One file of the {@link BatchLog}: records, and then zeros. A record is the file's <i>marker</i>, a CRC-32C of the rest of it, the length
+ * of its batch, its number, the last number that had been synced when it was written, and the batch. The marker is random, and is part of
+ * the file's name. So no user's text can pass for a record, and looking for one behind a torn record takes no checksums.
  *
  * <p>The block after the last record may begin a <i>spare</i>: a CRC-32C, a length, and a copy of the blocks before it. Later records
  * overwrite it.
@@ -28,6 +30,9 @@ final class Segment implements AutoCloseable {
      */
     record Found(List<byte[]> batches, long synced) {}
 
+    static final int MARKER_BYTES = 8;
+
+    // These count from the end of the marker.
     private static final int LENGTH_AT = 4;
     private static final int NUMBER_AT = 8;
     private static final int SYNCED_AT = 16;
@@ -42,6 +47,7 @@ final class Segment implements AutoCloseable {
     private static final int SPARE_HEADER_BYTES = 8;
 
     private final Path path;
+    private final byte[] marker;
     private final Blocks file;
     private final boolean isFirst;
     private final @Nullable Object identity;
@@ -54,11 +60,9 @@ final class Segment implements AutoCloseable {
     private long syncedBytes;
     private long preparedBytes;
 
-    /** The checksum of the first record. Those of spares are mixed with it, so that no user's text can pass for one. */
-    private int salt;
-
     /** Once it returns, the file's name outlasts a power cut. */
-    Segment(Path folder, String name, ByteBuffer tail, boolean isFirst) throws IOException {
+    Segment(Path folder, String name, byte[] marker, ByteBuffer tail, boolean isFirst) throws IOException {
+        this.marker = marker;
         this.isFirst = isFirst;
         this.tail = tail.clear();
         path = Files.createFile(folder.resolve(name));
@@ -72,31 +76,28 @@ final class Segment implements AutoCloseable {
         return Blocks.allocate(TAIL_BYTES);
     }
 
-    static Found read(Path path, long firstNumber) throws IOException {
+    /** @param marker empty for a file of format 11 or earlier, in which nothing behind a bad record can be told from a user's text */
+    static Found read(Path path, long firstNumber, byte[] marker) throws IOException {
         byte[] bytes = Files.readAllBytes(path);
         mendFromSpares(bytes);
         ByteBuffer fields = ByteBuffer.wrap(bytes);
         List<byte[]> batches = new ArrayList<>();
         long synced = 0;
         boolean isUnbroken = true;
-        for (int at = 0; at <= bytes.length - HEADER_BYTES; ) {
+        for (int at = marker.length; at <= bytes.length - HEADER_BYTES && (isUnbroken || marker.length > 0); ) {
             int length = fields.getInt(at + LENGTH_AT);
-            long place = fields.getLong(at + NUMBER_AT) - firstNumber;
-            boolean isWhole = length >= 0
+            boolean isWhole = Arrays.equals(bytes, at - marker.length, at, marker, 0, marker.length)
+                    && length >= 0
                     && length <= bytes.length - at - HEADER_BYTES
-                    && place >= 0
-                    && place <= at / HEADER_BYTES
                     && fields.getInt(at) == checksum(bytes, at, length);
-            isUnbroken &= isWhole && place == batches.size();
+            isUnbroken &= isWhole && fields.getLong(at + NUMBER_AT) == firstNumber + batches.size();
             if (isUnbroken) {
-                byte[] batch = new byte[length];
-                fields.get(at + HEADER_BYTES, batch);
-                batches.add(batch);
+                batches.add(Arrays.copyOfRange(bytes, at + HEADER_BYTES, at + HEADER_BYTES + length));
             }
             if (isWhole) {
                 synced = Math.max(synced, fields.getLong(at + SYNCED_AT));
             }
-            at += isWhole ? HEADER_BYTES + length : 1;
+            at += isWhole ? HEADER_BYTES + length + marker.length : 1;
         }
         return new Found(batches, synced);
     }
@@ -115,13 +116,13 @@ final class Segment implements AutoCloseable {
     }
 
     void append(long number, long synced, byte[] batch) throws IOException {
-        ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + batch.length)
-                .putInt(LENGTH_AT, batch.length)
-                .putLong(NUMBER_AT, number)
-                .putLong(SYNCED_AT, synced)
-                .put(HEADER_BYTES, batch);
-        record.putInt(0, checksum(record.array(), 0, batch.length));
-        salt = usedBytes() == 0 ? record.getInt(0) : salt;
+        ByteBuffer record = ByteBuffer.allocate(MARKER_BYTES + HEADER_BYTES + batch.length)
+                .put(0, marker)
+                .putInt(MARKER_BYTES + LENGTH_AT, batch.length)
+                .putLong(MARKER_BYTES + NUMBER_AT, number)
+                .putLong(MARKER_BYTES + SYNCED_AT, synced)
+                .put(MARKER_BYTES + HEADER_BYTES, batch);
+        record.putInt(MARKER_BYTES, checksum(record.array(), MARKER_BYTES, batch.length));
         for (int at = 0, part; at < record.capacity(); at += part) {
             part = Math.min(tail.remaining(), record.capacity() - at);
             tail.put(record.array(), at, part);
@@ -150,7 +151,7 @@ final class Segment implements AutoCloseable {
     void syncWithSpare() throws IOException {
         int length = tail.position();
         int at = padded(length);
-        tail.putInt(at, spareChecksum(salt, tail.slice(0, length)))
+        tail.putInt(at, spareChecksum(ByteBuffer.wrap(marker).getInt(), tail.slice(0, length)))
                 .putInt(at + LENGTH_AT, length)
                 .put(at + SPARE_HEADER_BYTES, tail, 0, length);
         syncTail(padded(at + SPARE_HEADER_BYTES + length));
@@ -207,6 +208,7 @@ final class Segment implements AutoCloseable {
         }
     }
 
+    /** It is mixed with the first bytes of the file, so that no user's text can pass for a spare either. */
     private static int spareChecksum(int salt, ByteBuffer copy) {
         CRC32C checksum = new CRC32C();
         checksum.update(copy);

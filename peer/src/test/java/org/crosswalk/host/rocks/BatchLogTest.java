@@ -3,12 +3,15 @@ package org.crosswalk.host.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +26,7 @@ import org.crosswalk.core.store.Store.Write;
 import org.crosswalk.host.process.NativeLibraries;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -32,6 +36,10 @@ import org.rocksdb.RocksDBException;
 class BatchLogTest {
     private static final byte[] LATEST = {(byte) 0xff};
     private static final int SECTOR_BYTES = 512;
+
+    /** Batch 1, which puts 8, 9 under the key 7 and deletes the key 6, without a marker. */
+    private static final String RECORD = "bf93ddb4" + "00000020" + "0000000000000001" + "0000000000000000"
+            + "000000000000000003000000" + "0100080000000000000001" + "010107020809" + "000106";
 
     @TempDir
     Path folder;
@@ -200,7 +208,7 @@ class BatchLogTest {
                 log.syncWithSpare();
                 assertThat(BatchLog.readAfter(folder, 0)).containsExactlyElementsOf(batches);
                 Files.write(
-                        cut.resolve("batches-v1-1.log"),
+                        cut.resolve(segments().getLast().getFileName()),
                         torn(durable, Files.readAllBytes(segments().getLast()), random));
                 List<byte[]> kept = BatchLog.readAfter(cut, 0);
                 assertThat(kept).containsExactlyElementsOf(batches.subList(0, Math.max(synced, kept.size())));
@@ -252,9 +260,59 @@ class BatchLogTest {
         try (RocksStore store = RocksStore.open(folder)) {
             store.write(List.of(new Write(new byte[] {7}, new byte[] {8, 9}), new Write(new byte[] {6}, null)));
         }
-        assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("batches-v1-1.log")), 0, 57))
-                .isEqualTo("bf93ddb4" + "00000020" + "0000000000000001" + "0000000000000000"
-                        + "000000000000000003000000" + "0100080000000000000001" + "010107020809" + "000106" + "00");
+        String hex = HexFormat.of().formatHex(Files.readAllBytes(segments().getFirst()), 0, 65);
+        assertThat(segments().getFirst()).hasFileName("batches-v2-" + hex.substring(0, 16) + "-1.log");
+        assertThat(hex.substring(16)).isEqualTo(RECORD + "00");
+    }
+
+    @Test
+    void theLogOfFormat11IsReplayedWhateverLiesBehindIt() throws IOException {
+        RocksStore.open(folder).close();
+        Files.delete(segments().getFirst());
+        Files.write(
+                folder.resolve("batches-v1-1.log"),
+                Bytes.concat(HexFormat.of().parseHex(RECORD + "00"), likeARecord()));
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(new byte[] {7})).containsExactly(8, 9);
+        }
+        assertThat(folder.resolve("batches-v1-1.log")).doesNotExist();
+    }
+
+    /** The remains of a spare begin in the middle of a batch. */
+    @Test
+    void noTextPassesForARecord() throws IOException {
+        byte[] text = Bytes.concat(Collections.nCopies(800, likeARecord()).toArray(byte[][]::new));
+        try (BatchLog log = new BatchLog(folder, 0)) {
+            for (byte[] batch : List.of(LATEST, text, LATEST)) {
+                log.append(batch);
+                log.syncWithSpare();
+            }
+        }
+        assertThat(BatchLog.readAfter(folder, 0)).containsExactly(LATEST, text, LATEST);
+    }
+
+    /** Summing each of these would take 4 TB, and so minutes on any machine. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aTornRecordThatIsFullOfPlausibleLengthsIsOnlyRead() throws IOException {
+        ByteBuffer batch = ByteBuffer.allocate(16 << 20);
+        while (batch.hasRemaining()) {
+            batch.putLong(8 << 20).putLong(1);
+        }
+        try (BatchLog log = new BatchLog(folder, 0)) {
+            log.append(LATEST);
+            log.sync();
+            log.append(batch.array());
+            assertThat(BatchLog.readAfter(folder, 0)).containsExactly(LATEST);
+        }
+    }
+
+    /** An empty first batch, which says that a million had been synced. */
+    private static byte[] likeARecord() {
+        ByteBuffer record = ByteBuffer.allocate(24).putLong(0).putLong(1).putLong(1_000_000);
+        return record.putInt(
+                        0, Hashing.crc32c().hashBytes(record.array(), 4, 20).asInt())
+                .array();
     }
 
     /** Batch n puts a key of its own, and n under {@link #LATEST}. Returns the last n. */
@@ -300,7 +358,10 @@ class BatchLogTest {
     }
 
     private List<Path> segments() throws IOException {
-        return files("batches-.*");
+        return files("batches-.*").stream()
+                .sorted(Comparator.comparing(
+                        file -> Long.valueOf(file.toString().replaceAll(".*-|\\.log", ""))))
+                .toList();
     }
 
     private List<Path> files(String pattern) throws IOException {

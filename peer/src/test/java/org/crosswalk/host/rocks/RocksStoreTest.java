@@ -172,8 +172,8 @@ class RocksStoreTest {
         }
     }
 
-    private Path firstSegment() {
-        return folder.resolve("batches-v1-1.log");
+    private Path firstSegment() throws IOException {
+        return fileEndingIn("-1.log");
     }
 
     private Path fileEndingIn(String suffix) throws IOException {
