@@ -1,10 +1,13 @@
 package org.crosswalk.lab.recovery;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.program.Atlas;
@@ -28,6 +31,7 @@ final class Exams {
     final Cluster cluster;
     private final List<String> peers;
     private final Map<String, UnaryOperator<String>> rewrites = new HashMap<>();
+    private final Set<String> retired = new HashSet<>();
     private int lastId;
 
     /** It can later run any definition whose arrows join no other peers than these do. */
@@ -111,9 +115,20 @@ final class Exams {
         cluster.runUntilQuiet();
     }
 
-    /** The same, but no time passes. */
+    /** Only these arrows stay, and the rows of these peers are dropped. */
+    void retire(String arrows, String... leaving) {
+        retired.addAll(List.of(leaving));
+        retired.forEach(peer -> host(peer).kill());
+        redefine(arrows);
+    }
+
+    List<String> staying() {
+        return peers.stream().filter(peer -> !retired.contains(peer)).toList();
+    }
+
+    /** As {@link #redefine}, but no time passes. */
     void define(String arrows) {
-        for (Host host : cluster.hosts()) {
+        for (Host host : Lists.transform(staying(), this::host)) {
             boolean wasUp = host.isUp();
             host.redefine(network(arrows));
             if (wasUp) {
@@ -131,7 +146,7 @@ final class Exams {
                     "mapping %1$s_%2$s: %1$s.exam(id: i, grade: g)%3$s -> %2$s.exam(id: i, grade: g).\n"
                             .formatted(ends.getFirst(), ends.get(1), ends.size() > 2 ? ", " + ends.getLast() : ""));
         }
-        for (String peer : peers) {
+        for (String peer : staying()) {
             files.put(
                     "peers/" + peer + "/schema.sql",
                     "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER); CREATE TABLE room (id INTEGER PRIMARY KEY);");

@@ -157,4 +157,55 @@ class KeepersTest {
 
         assertThat(net.count("north", "exam")).isEqualTo(3);
     }
+
+    @Test
+    void aLogWhoseTwoKeepersAreGoneIsCountedAndGoesToLaterNeighbours() {
+        Exams net = new Exams("north>a north>b north>c north>d");
+        net.host("c").kill();
+        net.host("d").kill();
+        net.enter("north", "room", 5);
+        net.cluster.runUntilQuiet();
+
+        net.retire("north>c north>d", "a", "b");
+        assertThat(net.onOneDisk("north")).isEqualTo(5);
+        net.start("c", "d");
+        assertThat(net.onOneDisk("north")).isZero();
+        net.wipe("north", "c");
+
+        assertThat(net.count("north", "room")).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hub>east, north>hub hub>west", "north>east, north>hub north>west", "north>east, north>hub hub>west"})
+    void theCopyOfARetiredKeeperIsMadeAgain(String going, String staying) {
+        Exams net = new Exams(going + " " + staying);
+        net.host("west").kill();
+        net.enter("north", "room", 5);
+        net.cluster.runUntilQuiet();
+        net.start("west");
+
+        net.retire(staying, "east");
+        net.wipe("north", "hub");
+
+        assertThat(net.count("north", "room")).isEqualTo(5);
+    }
+
+    @Test
+    void aRestoredPeersEditsAreDepositedWhileItsRecoveryWaits() {
+        Exams net = new Exams("north>south north>laptop");
+        MemoryStore backup = net.backUp("north");
+        net.host("south").kill();
+        net.host("laptop").kill();
+        net.host("north").restore(backup);
+        net.start("north");
+        net.enter("north", "room", 5);
+
+        net.host("south").start();
+        net.cluster.runUntil(() -> net.onOneDisk("north") == 0, 10_000);
+        assertThat(net.host("north").engine().status().state()).isEqualTo("recovering");
+        net.wipe("north");
+        net.start("laptop");
+
+        assertThat(net.count("north", "room")).isEqualTo(5);
+    }
 }

@@ -26,6 +26,9 @@ final class Copy {
     private Tau sent = Tau.NONE;
     private boolean isRefilling;
 
+    /** Confirmations up to this one are still to come for what is forgotten. Nothing is sent meanwhile, which they would vouch for too. */
+    private Tau stale = Tau.NONE;
+
     /** One that has nothing, and is sent the whole log. */
     static Copy toRefill() {
         Copy copy = new Copy();
@@ -86,6 +89,7 @@ final class Copy {
 
     /** Tells of each entry that is newly confirmed. */
     void confirm(Tau upTo, Consumer<Tau> each) {
+        stale = upTo.isAtLeast(stale) ? Tau.NONE : stale;
         while (!unconfirmed.isEmpty() && unconfirmed.element().stamp.isAtMost(upTo)) {
             Sent first = unconfirmed.remove();
             unconfirmedBytes -= first.bytes;
@@ -95,7 +99,21 @@ final class Copy {
         }
     }
 
+    /** It is to be sent all again, on the same connection. */
+    void forget() {
+        Tau awaited = unconfirmed.isEmpty() ? stale : unconfirmed.getLast().stamp;
+        kept = Tau.NONE;
+        disconnected();
+        stale = awaited;
+    }
+
+    /** Whether it cannot be sent anything until it has answered. */
+    boolean isStale() {
+        return stale.isSome();
+    }
+
     void disconnected() {
+        stale = Tau.NONE;
         sent = kept;
         unconfirmed.clear();
         unconfirmedBytes = 0;

@@ -23,7 +23,13 @@ enum DepositSection {
     /** Ends a page: its origin, whether that is all, and whether the sender has lost its disk too. */
     RETURNED,
     /** A peer, the first of its {@link ShownWaves}, and some more of them. */
-    SHOWN;
+    SHOWN,
+    /** As {@link #DEPOSIT}, for a {@link Recopying}. It always has its bytes. */
+    DEPOSIT_AGAIN,
+    /** As {@link #KEPT}, for those. */
+    KEPT_AGAIN,
+    /** A stamp: the sender has nobody else left, so pass on all its entries up to that. */
+    PASS_AGAIN;
 
     /** A turn adds no more deposits to a frame of this size. */
     static final int MOST_FRAME_BYTES = 256 << 10;

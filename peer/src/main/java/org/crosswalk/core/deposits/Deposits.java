@@ -1,6 +1,7 @@
 package org.crosswalk.core.deposits;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** A peer's three parts in deposits: it has its own log copied, keeps what it is given, and passes on the logs of those that ask. */
 public final class Deposits {
     private static final String REVOCATIONS = "revocations";
+    private static final String RECOPIES = "recopies";
+
+    /** A confirmation that is owed: {@code KEPT} or {@code KEPT_AGAIN}, for one log. */
+    private record Owed(DepositSection section, int origin) {}
 
     private final int self;
     private final Batch batch;
@@ -35,8 +40,8 @@ public final class Deposits {
     private final ShownWaves shown;
     /** By origin. */
     private final Map<Integer, Relay> relays = new TreeMap<>();
-    /** By neighbour, then by origin: the last deposit that is not confirmed. */
-    private final List<Map<Integer, Tau>> unconfirmed = new ArrayList<>();
+    /** By neighbour: the last deposits that are not confirmed. */
+    private final List<Map<Owed, Tau>> unconfirmed = new ArrayList<>();
 
     private @Nullable Unlogged unlogged;
 
@@ -61,11 +66,28 @@ public final class Deposits {
         shown = new ShownWaves(self, batch, neighbours);
         returns = new Returns(self, meta, neighbours, log, kept, losses);
         for (Neighbour neighbour : neighbours) {
-            unconfirmed.add(new TreeMap<>());
+            unconfirmed.add(new LinkedHashMap<>());
             if (batch.get(Relay.key(neighbour)) != null) {
                 relayFor(neighbour);
             }
         }
+        if (batch.hasNone(RECOPIES)) {
+            batch.setCounter(RECOPIES, 1);
+            makeUpForFormat11();
+        }
+    }
+
+    /** That did not always make the copies again which had gone with a neighbour. */
+    private void makeUpForFormat11() {
+        if (!batch.hasNone(REVOCATIONS)
+                || neighbours.stream().anyMatch(each -> each.isRetired() || !batch.hasNone(parted(each)))) {
+            own.doubtOlderCopies();
+            relays.values().forEach(Relay::recopy);
+        }
+    }
+
+    private static String parted(Neighbour neighbour) {
+        return "parted from " + neighbour.name();
     }
 
     private Relay relayFor(Neighbour origin) {
@@ -158,8 +180,8 @@ public final class Deposits {
 
     /** For a frame that leaves after this turn is synced. */
     public void confirm(Neighbour neighbour) {
-        Map<Integer, Tau> owed = unconfirmed.get(neighbour.index());
-        owed.values().forEach(stamp -> DepositSection.KEPT.sayTo(neighbour).tau(stamp));
+        Map<Owed, Tau> owed = unconfirmed.get(neighbour.index());
+        owed.forEach((kind, stamp) -> kind.section.sayTo(neighbour).tau(stamp));
         owed.clear();
         shown.addNotes(neighbour);
     }
@@ -176,12 +198,18 @@ public final class Deposits {
             case PASSED -> both(own, in.tau(), OwnCopies::passed);
             case ASK -> both(in.integer(), in.integer(), (origin, distance) -> returns.readAsk(from, origin, distance));
             case RETURN -> both(in.tau(), in.bytes(), (stamp, entry) -> returns.readReturn(from, stamp, entry));
+            case DEPOSIT_AGAIN -> both(in.tau(), in.bytes(), (stamp, entry) -> keepAgain(from, stamp, entry));
+            case KEPT_AGAIN -> both(from, in.tau(), this::confirmedAgain);
+            case PASS_AGAIN ->
+                both(from, in.tau(), (origin, upTo) -> relayFor(origin).passAgain(upTo));
             case SHOWN -> shown.decode(in);
             case RETURNED -> returns.decodeReturned(from, in);
         };
         return () -> {
             effect.run();
-            return section == DepositSection.DEPOSIT || section == DepositSection.PASS;
+            return section == DepositSection.DEPOSIT
+                    || section == DepositSection.DEPOSIT_AGAIN
+                    || section == DepositSection.PASS;
         };
     }
 
@@ -191,8 +219,25 @@ public final class Deposits {
 
     private void keep(Neighbour giver, Tau stamp, byte[] encrypted) {
         forwarding.take(giver, stamp, encrypted);
+        owe(giver, DepositSection.KEPT, stamp);
+    }
+
+    private void keepAgain(Neighbour giver, Tau stamp, byte[] encrypted) {
+        kept.put(stamp, encrypted);
+        owe(giver, DepositSection.KEPT_AGAIN, stamp);
+    }
+
+    private void owe(Neighbour giver, DepositSection confirmation, Tau stamp) {
         meta.depositsKept++;
-        unconfirmed.get(giver.index()).put(stamp.origin(), stamp);
+        unconfirmed.get(giver.index()).put(new Owed(confirmation, stamp.origin()), stamp);
+    }
+
+    private void confirmedAgain(Neighbour keeper, Tau upTo) {
+        if (upTo.origin() == self) {
+            own.confirmAgain(keeper, upTo);
+        } else if (relays.get(upTo.origin()) instanceof Relay relay) {
+            relay.confirmAgain(keeper, upTo);
+        }
     }
 
     private void confirmed(Neighbour keeper, Tau upTo) {
@@ -218,15 +263,17 @@ public final class Deposits {
     /** The neighbour has begun a new life. It has lost its copies, and will deposit its own log anew. */
     public void lost(Neighbour neighbour) {
         disconnected(neighbour);
-        relays.remove(neighbour.peer());
-        batch.delete(Relay.key(neighbour));
+        if (relays.remove(neighbour.peer()) instanceof Relay relay) {
+            relay.delete();
+        }
         own.lost(neighbour);
         relays.values().forEach(relay -> relay.lost(neighbour));
     }
 
-    /** The neighbour is retired, so what it kept of this peer's log goes to another. */
+    /** The neighbour is retired, so what it was given to keep goes to others. */
     public void gone(Neighbour neighbour) {
         own.gone(neighbour);
+        relays.values().forEach(relay -> relay.gone(neighbour));
     }
 
     /** At a start. What a neighbour kept goes to another when the last mapping between the two is dropped. */
@@ -234,7 +281,7 @@ public final class Deposits {
         if (neighbour.isRetired()) {
             return;
         }
-        String counter = "parted from " + neighbour.name();
+        String counter = parted(neighbour);
         if (neighbour.isFormer() && batch.counter(counter) == 0) {
             gone(neighbour);
         }

@@ -1,7 +1,6 @@
 package org.crosswalk.core.deposits;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
@@ -9,6 +8,7 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Gets two copies of each own transaction made, and knows how many transactions have none. */
 final class OwnCopies {
@@ -16,12 +16,17 @@ final class OwnCopies {
     private final Batch batch;
     private final Meta meta;
     private final List<? extends Neighbour> neighbours;
+    private final OwnLog log;
     private final Replication replication;
+    private final Recopying recopying;
+
+    /** The sole neighbour, once it has been asked on this connection to pass the older log on too. */
+    private @Nullable Neighbour askedToPassAgain;
     /** By neighbour: how far it has been asked, on this connection, to pass the log on. */
     private final Tau[] askedToPass;
     /** The only neighbour that could be reached has passed on all up to here, or has nobody to pass it to. */
     private Tau passed = Tau.NONE;
-    /** Keepers are gone that may have had the only copy of something, and no refill has ended since. */
+    /** Both copies of an older entry may be gone, and no keeper has confirmed all of those since. */
     private boolean isInDoubt;
 
     private boolean isChanged;
@@ -32,13 +37,18 @@ final class OwnCopies {
         this.batch = batch;
         this.meta = meta;
         this.neighbours = neighbours;
-        replication = new Replication(self, log, 2, neighbours, forwarding);
+        this.log = log;
+        replication = new Replication(self, log, 2, neighbours, forwarding::deposit);
+        recopying = new Recopying(self, batch, log, 2, neighbours);
         askedToPass = new Tau[neighbours.size()];
         Arrays.fill(askedToPass, Tau.NONE);
         if (batch.get(key()) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             isInDoubt = in.flag();
             replication.read(in);
+        }
+        if (meta.isRecovering) {
+            doubtOlderCopies();
         }
     }
 
@@ -58,12 +68,16 @@ final class OwnCopies {
 
     /** Returns when to look again. */
     long send(long nowMs) {
-        if (isInDoubt && !replication.isAnyRefilling()) {
-            // It had no neighbour when the last keeper went.
-            neighbours.stream().filter(other -> !other.isFormer()).findFirst().ifPresent(this::refill);
+        if (recopying.last().isAfter(lastOlder())) {
+            // A recovery has ended, and so the whole log counts as new.
+            doubtOlderCopies();
         }
         replication.sendRefills(nowMs);
         long wakeAtMs = replication.isComplete() || meta.isRecovering ? Long.MAX_VALUE : sendNew(nowMs);
+        if (recopying.isUnderWay()) {
+            wakeAtMs = Math.min(wakeAtMs, recopying.send(nowMs));
+            askToPassAgain();
+        }
         if (isChanged) {
             batch.put(key(), replication.write(new Encoder().flag(isInDoubt)));
             isChanged = false;
@@ -99,6 +113,20 @@ final class OwnCopies {
         }
     }
 
+    private void askToPassAgain() {
+        if (askedToPassAgain != null || !recopying.hasOneCopy()) {
+            return;
+        }
+        for (Neighbour only : neighbours) {
+            if (only.isGreeted()
+                    && recopying.isOnlyAt(only)
+                    && neighbours.stream().allMatch(other -> other.equals(only) || other.isFormer())) {
+                askedToPassAgain = only;
+                DepositSection.PASS_AGAIN.sayTo(only).tau(recopying.last());
+            }
+        }
+    }
+
     /** Returns whether all up to this stamp is safe, or on its way to this neighbour. */
     boolean sendUpTo(Neighbour neighbour, Tau stamp, long nowMs) {
         return stamp.isAtMost(replication.safe()) || neighbour.isFormer() || replication.send(neighbour, stamp, nowMs);
@@ -124,44 +152,67 @@ final class OwnCopies {
         isChanged = true;
     }
 
+    void confirmAgain(Neighbour keeper, Tau upTo) {
+        boolean hadOneCopy = recopying.hasOneCopy();
+        recopying.confirm(keeper, upTo);
+        if (!hadOneCopy && recopying.hasOneCopy()) {
+            isInDoubt = false;
+            isChanged = true;
+        }
+    }
+
     void passed(Tau upTo) {
         passed = Tau.max(passed, upTo);
     }
 
     void disconnected(Neighbour neighbour) {
         replication.at(neighbour).disconnected();
+        recopying.disconnected(neighbour);
         askedToPass[neighbour.index()] = Tau.NONE;
+        askedToPassAgain = neighbour.equals(askedToPassAgain) ? null : askedToPassAgain;
     }
 
-    /** The neighbour has lost its disk, and is sent the whole log. */
+    /** The neighbour has lost its disk, and is sent the whole log. What a former one had has been given up already. */
     void lost(Neighbour neighbour) {
-        noteLoss(neighbour);
-        refill(neighbour);
+        if (!neighbour.isFormer()) {
+            noteLoss(neighbour);
+            replication.beginAnew(neighbour, meta.lastSafe.isSome());
+        }
     }
 
-    /** The neighbour may never return, so another is sent the whole log: if possible a campus, and one that is there. */
+    /** The neighbour may never return. */
     void gone(Neighbour neighbour) {
         noteLoss(neighbour);
-        Neighbour heir = neighbours.stream()
-                .filter(other -> !other.equals(neighbour) && !other.isFormer())
-                .map(Neighbour.class::cast)
-                .min(Comparator.comparing(Neighbour::isLaptop).thenComparing(other -> !other.isGreeted()))
-                .orElse(neighbour);
-        refill(heir);
+        recopy();
     }
 
-    private void refill(Neighbour keeper) {
-        replication.beginAnew(keeper, meta.lastSafe.isSome() && !keeper.isFormer());
-    }
-
-    /** What is safe has two copies, so it still has one after a first loss. */
+    /** An older entry has had two copies, so it still has one unless an earlier loss is yet to be made good. */
     private void noteLoss(Neighbour neighbour) {
         replication.beginAnew(neighbour, false);
-        isInDoubt |= replication.safe().isBefore(meta.lastSafe) || replication.isAnyRefilling();
+        if (meta.isRecovering || replication.isAnyRefilling() || recopying.isUnderWay()) {
+            doubtOlderCopies();
+        }
         isChanged = true;
     }
 
+    void doubtOlderCopies() {
+        isInDoubt = lastOlder().isSome();
+        isChanged = true;
+        recopy();
+    }
+
+    private void recopy() {
+        recopying.begin(lastOlder());
+        askedToPassAgain = null;
+    }
+
+    /** The entries up to here are not deposited as new ones. */
+    private Tau lastOlder() {
+        return meta.isRecovering ? log.lastRecovered() : replication.safe();
+    }
+
     long onOneDisk() {
-        return isInDoubt ? meta.logged : meta.logged - meta.safe;
+        boolean isKept = !isInDoubt && replication.furthest().isAtLeast(meta.lastSafe);
+        return isKept ? meta.logged - meta.safe : Math.max(meta.logged, log.recovered());
     }
 }

@@ -39,11 +39,33 @@ public final class OwnLog implements Entries {
 
     private Predicate<Tau> isExpected = _ -> false;
 
+    // What a recovery has found on the disk or has got back, whether or not it has read that yet.
+    private long recovered;
+    private Tau lastRecovered = Tau.NONE;
+
     OwnLog(Batch batch, Meta meta, byte[] peerKey) {
         this.batch = batch;
         this.meta = meta;
         this.peerKey = peerKey;
         cipher = new SivCipher(peerKey, "deposits");
+        if (meta.isRecovering) {
+            batch.forEach(
+                    Space.LOG.key(),
+                    (key, _) -> noteRecovered(Decoder.ofKey(key).tau()));
+        }
+    }
+
+    private void noteRecovered(Tau stamp) {
+        recovered++;
+        lastRecovered = Tau.max(lastRecovered, stamp);
+    }
+
+    long recovered() {
+        return recovered;
+    }
+
+    Tau lastRecovered() {
+        return lastRecovered;
     }
 
     private static Encoder key(Tau stamp) {
@@ -120,7 +142,10 @@ public final class OwnLog implements Entries {
     /** Stores an entry that a keeper gives back. Returns false if that is not what this peer has deposited. */
     boolean takeBack(Tau stamp, byte[] returned) {
         Optional<byte[]> entry = cipher.decrypt(key(stamp).toBytes(), returned).map(Compression::expand);
-        entry.ifPresent(bytes -> batch.put(key(stamp), bytes));
+        entry.ifPresent(bytes -> {
+            batch.put(key(stamp), bytes);
+            noteRecovered(stamp);
+        });
         if (entry.isEmpty()
                 && stamp.isOld()
                 && OldDeposits.open(peerKey, returned).orElse(null) instanceof OldDeposits.Page page) {

@@ -14,6 +14,7 @@ final class Relay implements Entries {
     private final Batch batch;
     private final KeptEntries kept;
     private final Replication replication;
+    private final Recopying recopying;
     private Tau last = Tau.NONE;
     private boolean hasNoKeeper;
     private boolean isChanged;
@@ -31,7 +32,8 @@ final class Relay implements Entries {
         this.origin = origin;
         this.batch = batch;
         this.kept = kept;
-        replication = new Replication(origin.peer(), this, 1, neighbours, forwarding);
+        replication = new Replication(origin.peer(), this, 1, neighbours, forwarding::deposit);
+        recopying = new Recopying(origin.peer(), batch, this, 1, neighbours);
         if (batch.get(key(origin)) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             last = in.tau();
@@ -80,7 +82,7 @@ final class Relay implements Entries {
             batch.put(key(origin), replication.write(new Encoder().tau(last)));
             isChanged = false;
         }
-        return wakeAtMs;
+        return Math.min(wakeAtMs, recopying.send(nowMs));
     }
 
     private long sendNew(long nowMs) {
@@ -113,6 +115,7 @@ final class Relay implements Entries {
 
     void disconnected(Neighbour neighbour) {
         replication.at(neighbour).disconnected();
+        recopying.disconnected(neighbour);
         if (neighbour.equals(origin)) {
             awaited = told = Tau.NONE;
         }
@@ -120,6 +123,45 @@ final class Relay implements Entries {
 
     void lost(Neighbour keeper) {
         replication.beginAnew(keeper, replication.safe().isSome());
+        if (recopying.isUnderWay() || recopying.last().isAfter(replication.safe())) {
+            recopying.begin(recopying.last());
+        }
         isChanged = true;
+    }
+
+    void gone(Neighbour keeper) {
+        replication.beginAnew(keeper, false);
+        recopy();
+    }
+
+    void recopy() {
+        recopy(replication.safe());
+    }
+
+    /** The origin asks at each connection. */
+    void passAgain(Tau upTo) {
+        if (upTo.isAfter(batch.tau(lastAskedAgain(origin)))) {
+            batch.setTau(lastAskedAgain(origin), upTo);
+            recopy(upTo);
+        }
+    }
+
+    private static String lastAskedAgain(Neighbour origin) {
+        return "passed again " + origin.peer();
+    }
+
+    private void recopy(Tau upTo) {
+        recopying.begin(Tau.max(recopying.last(), upTo));
+        isChanged = true;
+    }
+
+    void confirmAgain(Neighbour keeper, Tau upTo) {
+        recopying.confirm(keeper, upTo);
+    }
+
+    void delete() {
+        batch.delete(key(origin));
+        batch.delete(Recopying.key(origin.peer()));
+        batch.setTau(lastAskedAgain(origin), Tau.NONE);
     }
 }

@@ -1,6 +1,7 @@
 package org.crosswalk.core.deposits;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,24 +15,23 @@ import org.crosswalk.model.value.Tau;
 final class Replication {
     private static final long PATIENCE_MS = 1_500;
 
+    interface Sender {
+        void deposit(Neighbour keeper, Tau stamp, byte[] encrypted);
+    }
+
     private final int origin;
     private final Entries entries;
     private final int copiesWanted;
     private final List<? extends Neighbour> neighbours;
-    private final Forwarding forwarding;
+    private final Sender sender;
     private final Copy[] copies;
     private Tau safe = Tau.NONE;
 
     /** @param copiesWanted 1 or 2 */
-    Replication(
-            int origin,
-            Entries entries,
-            int copiesWanted,
-            List<? extends Neighbour> neighbours,
-            Forwarding forwarding) {
+    Replication(int origin, Entries entries, int copiesWanted, List<? extends Neighbour> neighbours, Sender sender) {
         this.origin = origin;
         this.entries = entries;
-        this.forwarding = forwarding;
+        this.sender = sender;
         this.copiesWanted = copiesWanted;
         this.neighbours = neighbours;
         copies = neighbours.stream().map(_ -> new Copy()).toArray(Copy[]::new);
@@ -59,6 +59,16 @@ final class Replication {
         return safe;
     }
 
+    /** All up to here have had one. */
+    Tau furthest() {
+        return Arrays.stream(copies).map(Copy::kept).reduce(safe, Tau::max);
+    }
+
+    void forgetAll() {
+        safe = Tau.NONE;
+        Arrays.stream(copies).forEach(Copy::forget);
+    }
+
     void skipTo(Tau stamp) {
         safe = Tau.max(safe, stamp);
     }
@@ -84,6 +94,7 @@ final class Replication {
             if (neighbour.isGreeted()
                     && !neighbour.isFormer()
                     && neighbour.peer() != origin
+                    && !at(neighbour).isStale()
                     && nowMs < dueMs(neighbour)) {
                 keepers.add(neighbour);
             }
@@ -105,7 +116,7 @@ final class Replication {
     boolean send(Neighbour keeper, Tau upTo, long nowMs) {
         return at(keeper)
                 .send(
-                        (stamp, encrypted) -> forwarding.deposit(keeper, stamp, encrypted),
+                        (stamp, encrypted) -> sender.deposit(keeper, stamp, encrypted),
                         entries,
                         safe,
                         Tau.min(upTo, entries.last()),
