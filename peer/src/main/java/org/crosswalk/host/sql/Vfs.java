@@ -16,12 +16,13 @@ import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.core.NativeDB;
 import org.sqlite.jdbc4.JDBC4Connection;
 
 /**
- * A file system for SQLite that is its usual one, but for the reads and writes of a database and its log, which go through
+ * A file system for SQLite that is its usual one for a single process, but for the reads and writes of a database and its log, which go through
  * {@link CheckedFiles}. The offsets are those of {@code sqlite3_vfs} and {@code sqlite3_io_methods} in {@code sqlite3.h}, where a pointer has 64 bits.
  */
 @SuppressWarnings("restricted")
@@ -58,6 +59,10 @@ final class Vfs {
 
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final String NAME = "checked";
+
+    /** It keeps the index of the log in the heap. The default one maps a file for that, whose damage no checksum would find. */
+    private static final String USUAL_NAME = "unix-excl";
+
     private static final ScopedValue<Checksums> OPENING = ScopedValue.newInstance();
     private static final Map<Long, OpenFile> FILES = new ConcurrentHashMap<>();
 
@@ -110,19 +115,24 @@ final class Vfs {
 
     /**
      * The driver's library exports none of SQLite's functions, so this does what {@code sqlite3_vfs_register} would. The
-     * usual file system heads the list, and is the first field of a connection.
+     * default file system heads the list, and is the first field of a connection.
      */
     private static synchronized void register() throws SQLException {
         if (usual != 0) {
             return;
         }
+        long first;
         try (SQLiteConnection any = new JDBC4Connection("jdbc:sqlite::memory:", ":memory:", new Properties())) {
             Field handle = NativeDB.class.getDeclaredField("pointer");
             handle.setAccessible(true);
-            usual = pointer(handle.getLong(any.getDatabase()), 0);
+            first = pointer(handle.getLong(any.getDatabase()), 0);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this is another driver than Crosswalk was built with", e);
         }
+        usual = LongStream.iterate(first, vfs -> vfs != 0, vfs -> pointer(vfs, VFS_NEXT))
+                .filter(vfs -> MEMORY.getString(pointer(vfs, VFS_NAME)).equals(USUAL_NAME))
+                .findFirst()
+                .orElseThrow();
         MemorySegment checked = copy(usual, VFS_BYTES);
         checked.set(JAVA_LONG, VFS_NAME, Arena.global().allocateFrom(NAME).address());
         checked.set(JAVA_LONG, VFS_OPEN, callback("open", OPEN));

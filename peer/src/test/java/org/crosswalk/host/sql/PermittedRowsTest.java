@@ -93,7 +93,9 @@ class PermittedRowsTest {
 
     private static void requireIndex(String condition, String query) throws SQLException {
         String sql = new TranslatedQuery(query, FakeEngine.NORTH, rights(condition), () -> {}).sql();
-        try (Connection connection = new SQLiteConfig().createConnection("jdbc:sqlite:" + folder.resolve("tables.db"));
+        try (Connection connection = new SQLiteConfig()
+                        .createConnection(
+                                "jdbc:sqlite:" + folder.resolve("tables.db").toUri() + "?vfs=unix-excl");
                 Statement statement = connection.createStatement()) {
             var _ = new Callbacks(connection);
             StringBuilder plan = new StringBuilder();

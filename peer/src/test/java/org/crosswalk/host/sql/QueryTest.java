@@ -93,7 +93,9 @@ class QueryTest {
                 "SELECT * FROM student JOIN exam ON student = id JOIN account ON number = id WHERE name = 'Ada'"
             })
     void lookUpsAndJoinsUseIndexes(String query) throws SQLException {
-        try (Connection connection = new SQLiteConfig().createConnection("jdbc:sqlite:" + folder.resolve("tables.db"));
+        try (Connection connection = new SQLiteConfig()
+                        .createConnection(
+                                "jdbc:sqlite:" + folder.resolve("tables.db").toUri() + "?vfs=unix-excl");
                 Statement statement = connection.createStatement()) {
             TranslatedQuery translation = new TranslatedQuery(query, FakeEngine.NORTH);
             new Callbacks(connection).serve(translation, () -> false);

@@ -80,6 +80,18 @@ class RotTest {
         }
     }
 
+    /** SQLite would map it, and check nothing that it reads there. */
+    @Test
+    void theIndexOfTheLogIsInNoFile() throws Exception {
+        try (SqlTables tables = openWithoutCheckpoints(folder)) {
+            tables.publish(engine.step(students(1, 3, 0)));
+
+            assertThat(ask(tables, SECOND)).contains("student 2.");
+            assertThat(folder.resolve("tables.db-wal")).exists();
+            assertThat(folder.resolve("tables.db-shm")).doesNotExist();
+        }
+    }
+
     @Test
     void norIsAWriteThatTheDiskHasLost() throws Exception {
         try (SqlTables tables = engine.open(folder)) {
@@ -103,7 +115,7 @@ class RotTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "tables.db", "tables.db-wal", "tables.db-shm"})
+    @ValueSource(strings = {"", "tables.db", "tables.db-wal"})
     void whatIsRemovedWhileItRunsIsMadeAgain(String name) throws Exception {
         Path place = folder.resolve("tables");
         try (SqlTables tables = openWithoutCheckpoints(place)) {
