@@ -1,6 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +12,14 @@ import java.util.function.Supplier;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Home;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.KeptCorrection;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
@@ -70,6 +76,30 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         return changes;
     }
 
+    /** Those of an earlier release's corrections of own rows that its neighbours' logs no longer give. */
+    static List<Change> ofEarlierRelease(Core core, List<Change> keyedEdits) {
+        List<Change> changes = new ArrayList<>();
+        for (Change edit : keyedEdits) {
+            Home address = edit.body.homes().getFirst();
+            Rel rel = core.plan.rels.get(address.table());
+            if (!(new Tables(core.plan, core.rows.present()).row(rel, address.key()) instanceof Image row
+                    && row.own() instanceof Image.Piece own)) {
+                continue;
+            }
+            for (int column = 0; column < rel.width; column++) {
+                Claim kept = Claim.patch(own.life().birth(), Claim.KEPT, Arrays.copyOf(edit.body.cells(), column + 1));
+                if (kept.cell(column) instanceof Cell cell
+                        && row.cells().get(column).stream()
+                                .noneMatch(other -> other.author().equals(cell.author()))
+                        && !row.values()[column].equals(cell.value())
+                        && KeptCorrection.hasAWay(kept, rel)) {
+                    changes.add(Change.kept(core.rows.get(rel, own.key()), edit.tau, edit.txn, kept, 1));
+                }
+            }
+        }
+        return changes;
+    }
+
     /** Also the other way round: one that was kept, given again and undone must not come back when those two are taken away. */
     private void restore(Row row, List<Statement> before, List<Change> changes) {
         List<Statement> now = row.state().inputs();
@@ -82,7 +112,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
                                     event.source == statement.source() && KeptCorrection.isGivenBy(kept, event.body))
                             .reduce((_, later) -> later)
                             .filter(event -> !event.stands() && row.state().live(row.rel) != null)
-                            .ifPresent(event -> changes.add(Change.kept(row, event, kept, 1))));
+                            .ifPresent(event -> changes.add(Change.kept(row, event.tau, event.txn, kept, 1))));
         }
     }
 
@@ -90,7 +120,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         core.rows.reach(row, Tau.NONE);
         row.events.stream()
                 .filter(event -> event.stands() && event.body.is(Claim.KEPT) && goes.test(event.body))
-                .forEach(event -> changes.add(Change.kept(row, event, event.body, -1)));
+                .forEach(event -> changes.add(Change.kept(row, event.tau, event.txn, event.body, -1)));
     }
 
     @Override

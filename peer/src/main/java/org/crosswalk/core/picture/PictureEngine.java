@@ -1,5 +1,6 @@
 package org.crosswalk.core.picture;
 
+import org.crosswalk.core.replay.Change;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -58,6 +59,7 @@ public final class PictureEngine implements Engine {
     private final PictureCommits commits;
     private final LaptopLinks laptops;
     private final Deque<Submission> submissions = new ArrayDeque<>();
+    private final Supplier<List<Change>> correctionsAtHome;
     private @Nullable ChangedRows comparison;
     /** The core has logged all that was typed up to this clock. */
     private long enteredClock;
@@ -79,6 +81,7 @@ public final class PictureEngine implements Engine {
         batch.commit();
         core = open(opening, store);
         plan = core.plan();
+        correctionsAtHome = new StandInEdits(plan, batch).correctionsAtHome();
         rows = new PictureRows(batch, state);
         peer.tables().values().forEach(rows::index);
         checkUnderNewDefinition();
@@ -186,12 +189,19 @@ public final class PictureEngine implements Engine {
         } else if (state.stage == Stage.DONE || !mayCompare()) {
             hasServed = state.stage == Stage.DONE && enteredClock >= state.clock;
             return false;
-        } else {
+        } else if (!keepSomeCorrections()) {
             comparison = comparison == null ? new ChangedRows(peer, batch, rows, core) : comparison;
             state.stage = state.source == Source.RECOVERING || comparison.compareSome() ? Stage.DONE : Stage.COMPARING;
         }
         state.save(batch);
         return true;
+    }
+
+    /** Returns whether any were left to look at. Those of an old copy may have been undone since. */
+    private boolean keepSomeCorrections() {
+        List<Change> page = state.source == Source.WHOLE ? correctionsAtHome.get() : List.of();
+        core.keepCorrections(page);
+        return !page.isEmpty();
     }
 
     private boolean isFoundToBeOld() {

@@ -70,6 +70,11 @@ public final class StandInEdits {
         };
     }
 
+    /** Likewise the corrections that own rows had got from others, which are stored under this peer's name. */
+    Supplier<List<Change>> correctionsAtHome() {
+        return new Pages(plan.peers.get(plan.self))::next;
+    }
+
     /** Nobody will send those again, so they go into the log. It commits the batch. */
     public void logThoseOfRetiredPeers() {
         for (String neighbour :

@@ -100,9 +100,9 @@ public final class Change {
     }
 
     /** This peer says for itself, and logs, a correction that an event had brought. */
-    public static Change kept(Row row, Event event, Claim correction, int count) {
-        return new Change(0, List.of(), row.key, event.tau, correction.hashCode() | 1, State.START, correction, -count)
-                .heldWith(event.txn)
+    public static Change kept(Row row, Tau tau, Tau txn, Claim correction, int count) {
+        return new Change(0, List.of(), row.key, tau, correction.hashCode() | 1, State.START, correction, -count)
+                .heldWith(txn)
                 .at(row.rel, OWN_RULES, 0)
                 .adopted();
     }

@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
@@ -108,11 +110,18 @@ public final class Conversion {
     private void takePicture(Source source) {
         Picture picture = Picture.begin(plan, batch, source);
         if (source != Source.RECOVERING) {
-            StandIns standIns = new StandIns(plan, picture);
+            Set<Long> heldClocks = new HashSet<>();
+            old.forEachHold(hold -> heldClocks.add(hold.stamp().clock()));
+            StandIns standIns = new StandIns(plan, picture, heldClocks);
             int self = OldIds.ofPeer(peer.name());
             old.forEachRow((id, key, row) -> written(() -> {
                 Table table = table(id);
-                row.pictured(self).ifPresent(shown -> picture.addRow(table, shown));
+                row.pictured(self).ifPresent(shown -> {
+                    picture.addRow(table, shown);
+                    if (shown.isOwn()) {
+                        standIns.addCorrectionsAtHome(table, key, row);
+                    }
+                });
                 picture.addSpellings(table, key, row.shown(), row.spellings());
                 standIns.add(table, key, row);
             }));

@@ -3,6 +3,7 @@ package org.crosswalk.core.upgrade;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.model.value.Tau;
 
@@ -10,9 +11,17 @@ import org.crosswalk.model.value.Tau;
 final class OldOrigins {
     private final List<Integer> hashes;
 
-    /** The peers of the first edition, by their numbers. */
-    OldOrigins(List<String> peers) {
-        hashes = peers.stream().map(OldIds::ofPeer).toList();
+    // This peer may have been put back by a later edition.
+    private final int self;
+    private final int ownHash;
+
+    OldOrigins(Plan plan) {
+        hashes = plan.peers.stream()
+                .limit(plan.network.editions().getFirst().peers().size())
+                .map(OldIds::ofPeer)
+                .toList();
+        self = plan.self;
+        ownHash = OldIds.ofPeer(plan.peers.get(self));
     }
 
     /** One of a peer that has left the definition comes just before where that peer's would be. */
@@ -23,7 +32,9 @@ final class OldOrigins {
         if (old.clock() == 0) {
             return Tau.NONE;
         }
-        int origin = Collections.binarySearch(hashes, old.origin(), Integer::compareUnsigned);
+        int origin = old.origin() == ownHash
+                ? self
+                : Collections.binarySearch(hashes, old.origin(), Integer::compareUnsigned);
         return origin >= 0
                 ? Tau.stamp(old.clock(), origin)
                 : Tau.stamp(old.clock(), -1 - origin).previous();

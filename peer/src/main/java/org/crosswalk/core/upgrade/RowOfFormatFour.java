@@ -67,7 +67,7 @@ final class RowOfFormatFour {
             in.flag();
         }
         return adverts.stream()
-                .map(advert -> hasEnded(advert, closedAt) ? advert.fact.ended() : advert.fact)
+                .map(advert -> hasEnded(advert, closedAt) ? advert.fact.ended(null) : advert.fact)
                 .toList();
     }
 

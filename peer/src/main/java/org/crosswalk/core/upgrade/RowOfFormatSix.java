@@ -8,10 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.crosswalk.core.store.Decoder;
@@ -50,7 +49,7 @@ final class RowOfFormatSix {
     private record Derivation(Fact fact, long[] tokens, List<Value> spelling) {}
 
     /** Of a token's ends only the highest version counts, but version 0 is final. */
-    private record End(long version, boolean isNever) {}
+    private record End(long version, OldStamp time) {}
 
     private final Decoder in;
     private final OldStamp[] recent = new OldStamp[RECENT_STAMPS];
@@ -86,11 +85,16 @@ final class RowOfFormatSix {
                 derivations.add(next);
             }
         }
-        Set<Long> ended = ended();
+        Map<Long, OldStamp> ended = ended();
         List<Fact> facts = new ArrayList<>();
         List<List<Value>> spellings = new ArrayList<>();
         for (Derivation each : derivations) {
-            facts.add(Arrays.stream(each.tokens).anyMatch(ended::contains) ? each.fact.ended() : each.fact);
+            facts.add(Arrays.stream(each.tokens)
+                    .mapToObj(ended::get)
+                    .filter(Objects::nonNull)
+                    .min(Comparator.comparingLong(OldStamp::clock))
+                    .map(each.fact::ended)
+                    .orElse(each.fact));
             if ((shown == null ? each.fact : facts.getLast()).isInsert()) {
                 spellings.add(each.spelling);
             }
@@ -149,19 +153,20 @@ final class RowOfFormatSix {
         return (flags & ERASURE) != 0 ? Kind.ERASURE : (flags & PATCH) != 0 ? Kind.CORRECTION : Kind.VALUE;
     }
 
-    private Set<Long> ended() {
-        Set<Long> ended = new HashSet<>();
+    private Map<Long, OldStamp> ended() {
+        Map<Long, OldStamp> ended = new HashMap<>();
         Map<Long, End> latest = new HashMap<>();
         for (int left = in.count(); left > 0; left--) {
             long of = in.fixed64();
             End end = end();
             if (end.version == 0) {
-                ended.add(of);
+                ended.put(of, end.time);
             } else {
                 latest.merge(of, end, BinaryOperator.maxBy(Comparator.comparingLong(End::version)));
             }
         }
-        ended.addAll(Maps.filterValues(latest, end -> !end.isNever).keySet());
+        Maps.filterValues(latest, end -> end.time.clock() != Long.MAX_VALUE)
+                .forEach((of, end) -> ended.putIfAbsent(of, end.time));
         return ended;
     }
 
@@ -174,11 +179,11 @@ final class RowOfFormatSix {
             in.fixed32();
             in.flag();
         }
-        boolean isNever = time().clock() == Long.MAX_VALUE;
+        OldStamp time = time();
         stamp();
         skipNeeds();
         skipIf(state & LAST_BIRTH, this::stamp);
-        return new End(version, isNever);
+        return new End(version, time);
     }
 
     private static void skipIf(int bit, Supplier<?> part) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,13 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class StandIns {
     private final Picture picture;
     private final String self;
+    private final Set<Long> heldClocks;
     private final List<String> laptops;
 
     // By old ids.
     private final Map<Integer, String> peers;
     private final Map<Integer, Mapping> mappings = new HashMap<>();
 
-    StandIns(Plan plan, Picture picture) {
+    StandIns(Plan plan, Picture picture, Set<Long> heldClocks) {
+        this.heldClocks = heldClocks;
         this.picture = picture;
         self = plan.peers.get(plan.self);
         laptops = Picture.laptopsOf(plan);
@@ -56,12 +59,39 @@ final class StandIns {
                 byGiver.computeIfAbsent(giver, _ -> new ArrayList<>()).add(fact);
             }
         }
+        RowStandIns ofRow = new RowStandIns(table, key, row, heldClocks, OldIds.ofPeer(self));
+        if (ofRow.takenBack() instanceof Fact insert && giver(insert) != null) {
+            add(
+                    insert,
+                    requireNonNull(insert.endedBy()),
+                    new RowEdit(RowEdit.Kind.LEAVE, table.name(), key, Map.of(), 0));
+        }
         byGiver.values()
                 .forEach(given -> given.stream()
                         .collect(Collectors.groupingBy(
                                 fact -> date(fact, given), LinkedHashMap::new, Collectors.toList()))
-                        .forEach((stamp, facts) -> edits(table, key, row, stamp, facts)
-                                .forEach(edit -> add(facts.getFirst(), stamp, edit))));
+                        .forEach((stamp, facts) ->
+                                ofRow.edits(stamp, facts).forEach(edit -> add(facts.getFirst(), stamp, edit))));
+    }
+
+    /** The mapping that took such a row out may be gone, and with it the copy that was corrected. */
+    void addCorrectionsAtHome(Table table, List<Value> key, StoredRow row) {
+        for (Fact fact : row.facts()) {
+            if (fact.kind() == Kind.CORRECTION
+                    && fact.isLiving()
+                    && fact.column() != OldEntry.EXISTS
+                    && !table.key().contains(fact.column())
+                    && !fact.route().isEmpty()
+                    && fact.value().isReal()
+                    && fact.value().equals(requireNonNull(row.shown()).get(fact.column()))
+                    && peers.get(fact.source().origin()) instanceof String author) {
+                long clock = fact.source().clock();
+                RowEdit edit = new RowEdit(
+                        RowEdit.Kind.CORRECTION, table.name(), key, Map.of(fact.column(), fact.value()), clock - 2);
+                picture.standIns()
+                        .addPassedOn(self, clock, edit, author, route(fact).toList());
+            }
+        }
     }
 
     void addFill(Value placeholder, Fact fill) {
@@ -137,57 +167,5 @@ final class StandIns {
         return since > fact.source().clock()
                 ? new OldStamp(since, first.source().origin())
                 : fact.source();
-    }
-
-    /** What has lost is left out, so the rest may replace all that came before it. */
-    private static List<RowEdit> edits(Table table, List<Value> key, StoredRow row, OldStamp stamp, List<Fact> facts) {
-        List<Value> shown = row.shown();
-        boolean isInsert = shown != null && facts.stream().anyMatch(Fact::isInsert);
-        long seenClock = stamp.clock() - 2;
-        List<RowEdit> edits = new ArrayList<>();
-        Map<Integer, Value> cells = new TreeMap<>();
-        for (Fact fact : facts) {
-            if (fact.column() != OldEntry.EXISTS && !table.key().contains(fact.column()) && fact.kind() != Kind.OTHER) {
-                Value value = fact.kind() == Kind.ERASURE ? Value.NULL : fact.value();
-                if (isInsert || (fact.isLiving() && counts(fact, value, shown))) {
-                    cells.putIfAbsent(
-                            fact.column(),
-                            isInsert && shown != null && !isReplaced(fact, row) ? shown.get(fact.column()) : value);
-                }
-            }
-        }
-        if (isInsert) {
-            edits.add(new RowEdit(RowEdit.Kind.INSERT, table.name(), key, cells, 0));
-        } else if (!cells.isEmpty()) {
-            boolean isOwnRow = facts.stream().anyMatch(fact -> fact.kind() == Kind.VALUE);
-            edits.add(new RowEdit(
-                    isOwnRow ? RowEdit.Kind.UPDATE : RowEdit.Kind.CORRECTION, table.name(), key, cells, seenClock));
-        }
-        if ((shown == null
-                        || row.facts().stream()
-                                .noneMatch(
-                                        fact -> fact.isInsert() && fact.source().clock() <= stamp.clock()))
-                && facts.stream()
-                        .anyMatch(fact ->
-                                fact.isLiving() && fact.kind() == Kind.ERASURE && fact.column() == OldEntry.EXISTS)) {
-            edits.add(new RowEdit(RowEdit.Kind.DELETE, table.name(), key, Map.of(), seenClock));
-        }
-        return edits;
-    }
-
-    /** A later value must be news when it comes, or it would not travel on. */
-    private static boolean isReplaced(Fact fact, StoredRow row) {
-        return row.facts().stream()
-                .anyMatch(other -> other.column() == fact.column()
-                        && other.isLiving()
-                        && other.kind() == Kind.CORRECTION
-                        && counts(other, other.value(), row.shown()));
-    }
-
-    /** A correction of a row that has left may still count at that row's origin. */
-    private static boolean counts(Fact fact, Value value, @Nullable List<Value> shown) {
-        return shown == null
-                ? fact.kind() == Kind.CORRECTION
-                : shown.get(fact.column()).equals(value);
     }
 }

@@ -35,11 +35,23 @@ record StoredRow(@Nullable List<Value> shown, List<Fact> facts, List<List<Value>
      * @param source the transaction that entered it
      * @param clock of the last transaction that it needed
      * @param route the old ids of the mappings that it came through
+     * @param endedBy the transaction that has ended it, if the store says so
      */
     record Fact(
-            int column, Value value, Kind kind, OldStamp source, long clock, List<Integer> route, boolean isLiving) {
-        Fact ended() {
-            return new Fact(column, value, kind, source, clock, route, false);
+            int column,
+            Value value,
+            Kind kind,
+            OldStamp source,
+            long clock,
+            List<Integer> route,
+            boolean isLiving,
+            @Nullable OldStamp endedBy) {
+        Fact(int column, Value value, Kind kind, OldStamp source, long clock, List<Integer> route, boolean isLiving) {
+            this(column, value, kind, source, clock, route, isLiving, null);
+        }
+
+        Fact ended(@Nullable OldStamp by) {
+            return new Fact(column, value, kind, source, clock, route, false, by);
         }
 
         boolean isInsert() {

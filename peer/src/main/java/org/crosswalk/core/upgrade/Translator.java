@@ -42,8 +42,7 @@ final class Translator {
     Translator(Plan plan, Batch batch) {
         this.plan = plan;
         events = new TranslatedEvents(batch);
-        origins = new OldOrigins(
-                plan.peers.subList(0, plan.network.editions().getFirst().peers().size()));
+        origins = new OldOrigins(plan);
         String self = plan.peers.get(plan.self);
         for (String table : plan.network.peer(self).tables().keySet()) {
             tables.put(OldIds.ofTable(self, table), plan.rel(table));
