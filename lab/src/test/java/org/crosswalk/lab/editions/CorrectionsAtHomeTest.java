@@ -105,4 +105,20 @@ class CorrectionsAtHomeTest {
     private static Story corrected() {
         return new Story(OUT, BACK).put("north", "exam", "e1", "A", "ada").grade("south", "e1", "B");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "south.exam(id: e, name: n) -> north.exam(id: e, name: n)",
+                "south.exam(id: e, grade: g, name: 'bo') -> north.exam(id: e, grade: g)"
+            })
+    void itStaysWhenAnotherWayBetweenTheSameTablesIsDropped(String other) {
+        String grades = "mapping grades: south.exam(id: e, grade: g, name: 'ada') -> north.exam(id: e, grade: g).";
+        Story story = new Story(OUT, grades, "mapping other: " + other + ".")
+                .put("north", "exam", "e1", "A", "ada")
+                .grade("south", "e1", "B");
+
+        assertThat(story.apply(grades).exams("north")).isEqualTo("e1 B");
+        assertThat(story.loseDisk("north").exams("north")).isEqualTo("e1 B");
+    }
 }

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Dependents;
@@ -160,6 +162,17 @@ final class Story implements Observer {
         host(peer).wipe();
         host(peer).start();
         cluster.runFor(30_000);
+        return settle();
+    }
+
+    MemoryStore backUp(String peer) {
+        MemoryStore backup = host(peer).disk().copy();
+        DiskState.markRestored(backup);
+        return backup;
+    }
+
+    Story start(String peer) {
+        host(peer).start();
         return settle();
     }
 

@@ -167,7 +167,8 @@ class KeepersTest {
         net.cluster.runUntilQuiet();
 
         net.retire("north>c north>d", "a", "b");
-        assertThat(net.onOneDisk("north")).isEqualTo(5);
+        assertThat(net.onOneDisk("north"))
+                .isEqualTo(Log.on(net.host("north").disk()).size());
         net.start("c", "d");
         assertThat(net.onOneDisk("north")).isZero();
         net.wipe("north", "c");

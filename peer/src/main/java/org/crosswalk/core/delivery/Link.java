@@ -203,6 +203,11 @@ public final class Link implements Neighbour {
         return (out == null ? 0 : out.size()) + (messages == null ? 0 : messages.size());
     }
 
+    /** The counter that says up to where all of a laptop's transactions have been taken here. */
+    public String nameOfLaunched() {
+        return "launched " + peer;
+    }
+
     /** Names it in the events that it brings, whichever of its lives has sent them. */
     public int eventFeed() {
         return eventFeed(index);

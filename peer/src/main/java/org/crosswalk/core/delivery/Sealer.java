@@ -55,14 +55,10 @@ final class Sealer {
         for (Link link : links) {
             if (link.isLaptop) {
                 Origin laptop = new Origin();
-                laptop.launched = link.isClosed ? Tau.NEVER : batch.tau(launchedName(link));
+                laptop.launched = link.isClosed ? Tau.NEVER : batch.tau(link.nameOfLaunched());
                 origins.put(link.peer, laptop);
             }
         }
-    }
-
-    private static String launchedName(Link laptop) {
-        return "launched " + laptop.peer;
     }
 
     private Origin origin(int peer) {
@@ -82,7 +78,7 @@ final class Sealer {
         Origin origin = origin(laptop.peer);
         if (upTo.isAfter(origin.launched)) {
             origin.launched = upTo;
-            batch.setTau(launchedName(laptop), upTo);
+            batch.setTau(laptop.nameOfLaunched(), upTo);
             // The neighbours get this seal too, and give it back if this peer loses its disk.
             links.stream()
                     .filter(link -> link.isGreeted && (!link.isLaptop || link.equals(laptop)))

@@ -29,7 +29,11 @@ enum DepositSection {
     /** As {@link #KEPT}, for those. */
     KEPT_AGAIN,
     /** A stamp: the sender has nobody else left, so pass on all its entries up to that. */
-    PASS_AGAIN;
+    PASS_AGAIN,
+    /** A seal of the receiver's, for its {@link SealChecks}. */
+    CHECK_SEAL,
+    /** The sender has that seal's transaction, or recovers. */
+    SEAL_CHECKED;
 
     /** A turn adds no more deposits to a frame of this size. */
     static final int MOST_FRAME_BYTES = 256 << 10;

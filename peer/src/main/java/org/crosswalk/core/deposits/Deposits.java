@@ -38,6 +38,7 @@ public final class Deposits {
     private final Returns returns;
     private final Losses losses;
     private final ShownWaves shown;
+    public final SealChecks sealChecks;
     /** By origin. */
     private final Map<Integer, Relay> relays = new TreeMap<>();
     /** By neighbour: the last deposits that are not confirmed. */
@@ -64,6 +65,7 @@ public final class Deposits {
         own = new OwnCopies(self, batch, meta, neighbours, log, forwarding);
         losses = new Losses(batch, wallMs);
         shown = new ShownWaves(self, batch, neighbours);
+        sealChecks = new SealChecks(meta, log, neighbours);
         returns = new Returns(self, meta, neighbours, log, kept, losses);
         for (Neighbour neighbour : neighbours) {
             unconfirmed.add(new LinkedHashMap<>());
@@ -136,6 +138,7 @@ public final class Deposits {
     public long send() {
         boolean mayMessagesFollow = returns.send();
         mayMessagesFollow |= shown.send();
+        sealChecks.send();
         if (unlogged != null && meta.isRecovering) {
             neighbours.forEach(unlogged::sendTo);
         }
@@ -202,6 +205,8 @@ public final class Deposits {
             case KEPT_AGAIN -> both(from, in.tau(), this::confirmedAgain);
             case PASS_AGAIN ->
                 both(from, in.tau(), (origin, upTo) -> relayFor(origin).passAgain(upTo));
+            case CHECK_SEAL -> both(from, in.tau(), sealChecks::readCheck);
+            case SEAL_CHECKED -> () -> sealChecks.readAnswer(from);
             case SHOWN -> shown.decode(in);
             case RETURNED -> returns.decodeReturned(from, in);
         };
@@ -255,6 +260,7 @@ public final class Deposits {
         returns.disconnected(neighbour);
         forwarding.disconnected(neighbour);
         shown.disconnected(neighbour);
+        sealChecks.disconnected(neighbour);
         if (unlogged != null) {
             unlogged.disconnected(neighbour);
         }
@@ -318,9 +324,9 @@ public final class Deposits {
         return returns.hasOwnLogFrom(neighbour);
     }
 
-    /** Whether a transaction of this peer's has come back after it had gone on without it. It then has to start over. */
+    /** Whether a transaction of this peer's has turned up after it had gone on without it. It then has to start over. */
     public boolean hasMissedOwnEntry() {
-        return returns.hasMissedOwnEntry();
+        return returns.hasMissedOwnEntry() || sealChecks.isOldCopy();
     }
 
     /** Whether any neighbour is left to keep its log. */

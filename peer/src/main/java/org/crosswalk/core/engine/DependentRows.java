@@ -18,7 +18,7 @@ import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Dependents;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what readers see in a table that has come only by way of some mappings, here or further up. It is used between turns. */
+/** Counts what readers see in a table that may have come only by way of some mappings, here or further up. It is used between turns. */
 final class DependentRows {
     private record Source(int author, Route route) {}
 
@@ -26,15 +26,13 @@ final class DependentRows {
 
     private final Core core;
     private final Rel rel;
-    private final Ways all;
-    private final Ways staying;
+    private final Set<String> mappings;
     private final Map<Source, Boolean> known = new HashMap<>();
 
     DependentRows(Core core, Rel rel, Set<String> mappings) {
         this.core = core;
         this.rel = rel;
-        all = Ways.without(core.plan.atlas, Set.of());
-        staying = Ways.without(core.plan.atlas, mappings);
+        this.mappings = mappings;
     }
 
     /** A cursor is a stored key without its table, so none leads out of that. */
@@ -76,7 +74,9 @@ final class DependentRows {
     private boolean depends(Cell cell) {
         return known.computeIfAbsent(new Source(cell.author().origin(), cell.route()), source -> {
             List<Integer> route = source.route.tables().boxed().toList();
-            return all.stillLead(source.author, route, rel.id) && !staying.stillLead(source.author, route, rel.id);
+            Ways ways = core.plan.atlas.ways;
+            return ways.leadWithout(Set.of(), source.author, route, rel.id)
+                    && !ways.leadWithout(mappings, source.author, route, rel.id);
         });
     }
 }

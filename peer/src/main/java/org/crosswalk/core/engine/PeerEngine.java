@@ -27,6 +27,7 @@ import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.history.Chronicle;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.Legacy;
+import org.crosswalk.core.recovery.SetAside;
 import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.request.Memo;
@@ -253,6 +254,10 @@ public final class PeerEngine implements Engine {
 
     private void startOver(long timeMs, long wallMs) {
         long clock = core.meta.clock;
+        submissions.cancel();
+        if (!core.meta.isRecovering) {
+            SetAside.allEvents(plan, core.replay, store);
+        }
         open(true);
         core.meta.clock = clock;
         begin(timeMs, wallMs);
@@ -323,6 +328,14 @@ public final class PeerEngine implements Engine {
     public void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         core.commits.enter(stamp, changes, memo);
         hasEntered = true;
+    }
+
+    /** For an upgrade, between turns: see {@link KeptCorrections#ofEarlierRelease}. */
+    public void keepCorrections(List<Change> keyedEdits) {
+        List<Change> kept = KeptCorrections.ofEarlierRelease(core, keyedEdits);
+        if (!kept.isEmpty()) {
+            enter(core.clock.forEdition(), kept, null);
+        }
     }
 
     /** For the serial check: each row's image as mappings read it, hidden kinds too. */

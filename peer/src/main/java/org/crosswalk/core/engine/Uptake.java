@@ -91,7 +91,7 @@ final class Uptake {
         }
         if (startsLate()) {
             Tau start = Edition.stampAfter(core.meta.clock);
-            toLog.add(Change.lateStart(plan, concern.firstAddition(), start));
+            toLog.add(Change.lateStart(plan, concern.firstStartOrStop(), start));
             LateStarts.note(core.batch, toLog.getFirst());
             core.meta.clock = start.clock();
         }
@@ -121,8 +121,8 @@ final class Uptake {
     }
 
     private boolean startsLate() {
-        return core.meta.clock > concern.firstAddition().clock()
-                && !LateStarts.all(core.batch).containsKey(concern.firstAddition());
+        return core.meta.clock > concern.firstStartOrStop().clock()
+                && !LateStarts.all(core.batch).containsKey(concern.firstStartOrStop());
     }
 
     private void launch(List<Link> retired, List<Change> withoutAWay) {
@@ -155,7 +155,8 @@ final class Uptake {
     }
 
     private void addParentsStillSeen(List<Change> own) {
-        Tau start = LateStarts.all(core.batch).getOrDefault(concern.firstAddition(), concern.firstAddition());
+        Tau start = Tau.max(
+                concern.firstAddition(), LateStarts.all(core.batch).getOrDefault(concern.firstStartOrStop(), Tau.NONE));
         for (Rel rel : concern.speakers()) {
             if (rel.isParent && core.visibility.hasHolds() && !start.equals(Tau.NEVER)) {
                 forEachRow(rel, row -> own.addAll(KeptParents.stillSeen(core, row, start)));
@@ -178,8 +179,10 @@ final class Uptake {
             core.delivery.close(link);
             if (plan.atlas.numbers.fate(link.peer) == Fate.DROPPED) {
                 core.jobs.sweep(link, root, wave);
-            } else if (!core.isRestored) {
-                toLog.addAll(eventsFrom(link));
+            } else {
+                List<Change> kept = RetiredRows.keep(core, link, own);
+                // An old copy leaves that to its recovery, since the lost disk may have logged more.
+                toLog.addAll(core.isRestored ? List.of() : kept);
             }
         }
         // Also if it is empty, since only what is logged is sealed.
@@ -212,15 +215,6 @@ final class Uptake {
     private Tau from() {
         Tau ofGuesses = core.replay.hasGuessed() ? before.network.since() : latest.stamp();
         return Tau.max(BEFORE_ALL, Tau.min(concern.from(), ofGuesses));
-    }
-
-    /** Nobody will send a retired neighbour's events again, so they go into this peer's log. An old copy must not add its own. */
-    private List<Change> eventsFrom(Link link) {
-        List<Change> retractions = new ArrayList<>();
-        for (Rel rel : plan.rels) {
-            forEachRow(rel, row -> core.replay.retract(row, feed -> feed == link.eventFeed(), retractions));
-        }
-        return retractions.stream().map(Change::adopted).toList();
     }
 
     /** The visitor must keep no row. */

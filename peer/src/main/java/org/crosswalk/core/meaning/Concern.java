@@ -6,10 +6,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.program.Version;
@@ -79,9 +82,21 @@ public final class Concern {
         return withdrawn;
     }
 
-    /** Whether one of this peer's mappings is dropped, or narrowed. */
+    /** Whether one of this peer's mappings is dropped, or narrowed, or gives its rows other keys by a new default. */
     public boolean drops() {
-        return dropped().findAny().isPresent();
+        return dropped().findAny().isPresent() || !keyDefaults(after).containsAll(keyDefaults(before));
+    }
+
+    private static Set<Object> keyDefaults(Plan plan) {
+        return plan.wiring.all.stream()
+                .flatMap(wired -> wired.rule().targets.stream())
+                .map(head -> List.of(
+                        head.table,
+                        head.atom.table().key().stream()
+                                .map(column ->
+                                        head.atom.table().columns().get(column).defaultValue())
+                                .toList()))
+                .collect(Collectors.toSet());
     }
 
     /** The first of the editions that has this peer send by a new text, or never. */
@@ -91,6 +106,15 @@ public final class Concern {
                 .map(now -> now.version().from())
                 .filter(before.network.since()::isBefore)
                 .reduce(Tau.NEVER, Tau::min);
+    }
+
+    /** The same, or one that has it stop and keep the rows. Neither may reach back before the moment when this peer takes it. */
+    public Tau firstStartOrStop() {
+        return after.wiring.all.stream()
+                .filter(now -> now.peer() != after.self && now.version().fate() == Fate.KEPT)
+                .map(now -> now.version().until())
+                .filter(before.network.since()::isBefore)
+                .reduce(firstAddition(), Tau::min);
     }
 
     private Stream<Wiring.Wired> dropped() {

@@ -30,7 +30,7 @@ public final class KeptCorrection {
     public static boolean hasAWay(Claim kept, Rel home) {
         Cell cell = cell(kept);
         return home.atlas.ways.stillLead(
-                cell.author().origin(), cell.route().tables().boxed().toList(), home.id);
+                cell.author().origin(), cell.route().tables().boxed().toList(), cell.route()::wasIn, home.id);
     }
 
     private static Cell cell(Claim kept) {

@@ -75,11 +75,18 @@ final class Timetable {
         for (Wiring.Wired rule : wiring.all) {
             if (stamp.isAtLeast(from(rule)) && stamp.isBefore(until(rule))) {
                 running.add(rule);
-            } else if (rule.version().fate() == Fate.KEPT && stamp.isAtLeast(until(rule))) {
+            } else if (rule.version().fate() == Fate.KEPT && stamp.isAtLeast(until(rule)) && !isPutBack(rule, stamp)) {
                 running.keep(rule);
             }
         }
         return running;
+    }
+
+    private boolean isPutBack(Wiring.Wired kept, Tau stamp) {
+        return wiring.all.stream()
+                .anyMatch(later -> later.version().number() == kept.version().number()
+                        && later.version().from().isAtLeast(kept.version().until())
+                        && stamp.isAtLeast(from(later)));
     }
 
     /** Whether a rule begins at this stamp, while readers still see a row that has ended. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
@@ -27,6 +28,7 @@ public final class Atlas {
 
     private final Findings found;
     private final Network first;
+    private final Network last;
 
     /** Peers in one process share it. */
     public static Atlas of(Network network) {
@@ -36,9 +38,10 @@ public final class Atlas {
     private Atlas(Network network) {
         found = Findings.of(network);
         first = network.editions().getFirst();
+        last = network;
         numbers = found.numbers();
         trusts = new Trusts(network, numbers, found.named());
-        ways = new Ways(this, found.sources());
+        ways = new Ways(this);
         recursion = found.recursion();
         lastRound = found.lastRound();
     }
@@ -67,6 +70,20 @@ public final class Atlas {
                 || rule.mapping.head().stream()
                         .flatMap(atom -> atom.terms().stream())
                         .anyMatch(term -> term.value().equals(read));
+    }
+
+    /** The latest edition that drops any text, or none. */
+    Tau lastDrop() {
+        return found.lastDrop();
+    }
+
+    /** Whether the definition before this edition had no mapping of that name. */
+    boolean isAddedBy(Tau edition, Mapping mapping) {
+        return last.editions().reversed().stream()
+                .filter(each -> each.since().isBefore(edition))
+                .limit(1)
+                .flatMap(earlier -> earlier.mappingsOf(mapping.target()).stream())
+                .noneMatch(old -> old.name().equals(mapping.name()));
     }
 
     /** A mapping as the first definition had it. */

@@ -19,7 +19,6 @@ import org.crosswalk.model.value.Tau;
  * All that the {@link Atlas} needs the whole network for. It is plain data, so that it can be worked out once and stored. The lists go by
  * table, and a peer looks only into a few of their places.
  *
- * @param sources those that lead to a table in one {@linkplain Ways#unbrokenSources unbroken} hop
  * @param remembered those in which its rows remember their {@link Homes}
  * @param supported those whose rows can be there on account of its rows
  * @param carried the places that some mapping takes to it by themselves
@@ -31,7 +30,7 @@ public record Findings(
         NamedOrigins named,
         Unknowns unknowns,
         Recursion recursion,
-        List<Set<Integer>> sources,
+        Tau lastDrop,
         List<BitSet> remembered,
         List<BitSet> supported,
         List<Set<Integer>> carried,
@@ -95,7 +94,10 @@ public record Findings(
                 NamedOrigins.of(editions, numbers),
                 unknowns,
                 recursion,
-                Ways.unbrokenSources(numbers),
+                numbers.versions().stream()
+                        .filter(text -> text.fate() == Fate.DROPPED)
+                        .map(Version::until)
+                        .reduce(Tau.NONE, Tau::max),
                 Homes.remembered(tables, unknowns, targets),
                 List.of(Closures.of(tables, targets, Findings::supports)),
                 numbers.forEachTable(HashSet::new),

@@ -142,7 +142,21 @@ final class Versions {
         List<Version> dropped = drop(versions, written, stamp);
         dropped.forEach(old -> lastDropped.put(old.number(), old));
         fresh.forEach((number, mapping) -> begin(versions, number, mapping, stamp, dropped));
+        List<Version> all = List.copyOf(versions);
+        versions.replaceAll(old -> isPutBackAndDropped(old, all) ? old.ended(stamp, Fate.DROPPED) : old);
         return isChanged || !fresh.isEmpty();
+    }
+
+    /** Kept rows belong to their mapping again once it is put back, and go with it. */
+    private static boolean isPutBackAndDropped(Version kept, List<Version> versions) {
+        if (kept.fate() != Fate.KEPT) {
+            return false;
+        }
+        List<Version> later = versions.stream()
+                .filter(other -> other.number() == kept.number() && other.from().isAtLeast(kept.until()))
+                .toList();
+        return later.stream().allMatch(other -> other.fate() == Fate.DROPPED)
+                && later.stream().anyMatch(other -> Coverage.isCovered(kept.mapping(), List.of(other.mapping())));
     }
 
     /** Returns all that this edition drops. An earlier text goes with the one that had replaced it. */

@@ -1,76 +1,100 @@
 package org.crosswalk.core.program;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.crosswalk.model.network.Mapping;
-import org.crosswalk.model.value.Tau;
 
-/** Which tables lead to which, by some of the mappings that there have been. */
+/** Which tables lead to which, by some of the mappings that there have been. A route names tables and columns, but no mappings. */
 public final class Ways {
-    private final Atlas atlas;
-    /** For each table those that lead to it in one hop. */
-    private final List<Set<Integer>> sources;
-
-    Ways(Atlas atlas, List<Set<Integer>> sources) {
-        this.atlas = atlas;
-        this.sources = sources;
-    }
-
-    /** By those that are not dropped, and are none of these. */
-    public static Ways without(Atlas atlas, Set<String> mappings) {
-        return new Ways(atlas, sourcesWithout(atlas.numbers, mappings));
-    }
-
-    private static List<Set<Integer>> sourcesWithout(Numbers numbers, Set<String> mappings) {
-        List<Set<Integer>> sources = numbers.forEachTable(HashSet::new);
-        forEachHop(
-                numbers,
-                text -> text.fate() == Fate.KEPT
-                        || (text.fate() == Fate.IN_FORCE
-                                && !mappings.contains(text.mapping().name())),
-                (to, from) -> sources.get(to).add(from));
-        return sources;
-    }
-
-    /** By those that are not dropped, but not between two tables whose mapping the latest edition that drops anything has narrowed. */
-    static List<Set<Integer>> unbrokenSources(Numbers numbers) {
-        Tau lastDrop = numbers.versions().stream()
-                .filter(text -> text.fate() == Fate.DROPPED)
-                .map(Version::until)
-                .reduce(Tau.NONE, Tau::max);
-        List<Set<Integer>> sources = sourcesWithout(numbers, Set.of());
-        forEachHop(
-                numbers,
-                text -> text.fate() == Fate.DROPPED && text.until().equals(lastDrop),
-                (to, from) -> sources.get(to).remove(from));
-        return sources;
-    }
-
-    private static void forEachHop(Numbers numbers, Predicate<Version> counts, BiConsumer<Integer, Integer> toAndFrom) {
-        for (Version text : Iterables.filter(numbers.versions(), counts::test)) {
-            Mapping mapping = text.mapping();
-            for (Mapping.Atom head : mapping.head()) {
-                int to = numbers.table(mapping.target(), head.table().name());
-                mapping.body()
-                        .forEach(atom -> toAndFrom.accept(
-                                to, numbers.table(mapping.source(), atom.table().name())));
-            }
+    /** What one head of a text takes from a table. Its columns are those outside the key. */
+    private record Hop(Version text, int from, List<Integer> columns) {
+        boolean stays() {
+            return text.fate() == Fate.KEPT || text.fate() == Fate.IN_FORCE;
         }
     }
 
-    /** Whether what a peer has entered can come to a table by way of these others. Any table of a later edition may lead there. */
-    public boolean stillLead(int author, List<Integer> route, int home) {
-        Iterable<Integer> reached = Traverser.<Integer>forGraph(
-                        table -> atlas.distrustedBy(table).has(author)
-                                ? List.of()
-                                : Iterables.filter(sources.get(table), route::contains))
+    private final Atlas atlas;
+
+    /** By the table that they lead to, and then by the one that they come from. */
+    private final Map<Integer, ListMultimap<Integer, Hop>> hops = new ConcurrentHashMap<>();
+
+    Ways(Atlas atlas) {
+        this.atlas = atlas;
+    }
+
+    /** Whether what a peer has entered has a way through these tables on which it cannot have needed any of these mappings. */
+    public boolean leadWithout(Set<String> mappings, int author, List<Integer> route, int home) {
+        return lead(
+                author,
+                route,
+                home,
+                (_, between) -> between.stream().anyMatch(Hop::stays)
+                        && between.stream()
+                                .noneMatch(hop -> hop.text.fate() == Fate.IN_FORCE
+                                        && mappings.contains(hop.text.mapping().name())));
+    }
+
+    /** Whether a value that has been in these {@link Places} may have come by mappings that are neither dropped nor narrowed. */
+    public boolean stillLead(int author, List<Integer> route, IntPredicate wasIn, int home) {
+        return lead(author, route, home, (table, between) -> {
+            List<Hop> carriers = between.stream()
+                    .filter(hop -> hop.columns.stream().anyMatch(column -> wasIn.test(Places.of(table, column))))
+                    .toList();
+            List<Hop> possible = carriers.isEmpty() ? between : carriers;
+            return possible.stream().anyMatch(hop -> hop.stays() && !narrows(hop, possible));
+        });
+    }
+
+    /** Whether it has taken the place of one that the latest drop has dropped. Earlier drops have done their work. */
+    private boolean narrows(Hop hop, List<Hop> others) {
+        return others.stream()
+                .map(Hop::text)
+                .anyMatch(old -> old.fate() == Fate.DROPPED
+                        && old.until().equals(atlas.lastDrop())
+                        && (old.number() == hop.text.number() || atlas.isAddedBy(old.until(), hop.text.mapping())));
+    }
+
+    /** Any table of a later edition may lead there. */
+    private boolean lead(int author, List<Integer> route, int home, BiPredicate<Integer, List<Hop>> isOpen) {
+        Iterable<Integer> reached = Traverser.<Integer>forGraph(table -> {
+                    ListMultimap<Integer, Hop> bySource = hops.computeIfAbsent(table, this::hopsTo);
+                    return atlas.distrustedBy(table).has(author)
+                            ? List.of()
+                            : Iterables.filter(route, from -> isOpen.test(table, bySource.get(from)));
+                })
                 .breadthFirst(home);
         return !route.stream().allMatch(atlas::knows)
                 || Iterables.any(reached, table -> table != home && atlas.isTableOf(author, table));
+    }
+
+    private ListMultimap<Integer, Hop> hopsTo(int table) {
+        Numbers numbers = atlas.numbers;
+        List<Hop> found = new ArrayList<>();
+        for (Version text : numbers.versionsOf(numbers.peersOfTables().get(table))) {
+            Mapping mapping = text.mapping();
+            for (Mapping.Atom head : mapping.head()) {
+                if (numbers.table(mapping.target(), head.table().name()) == table) {
+                    List<Integer> columns = head.terms().stream()
+                            .map(Mapping.Term::column)
+                            .filter(column -> !head.table().key().contains(column))
+                            .toList();
+                    mapping.body()
+                            .forEach(atom -> found.add(new Hop(
+                                    text,
+                                    numbers.table(mapping.source(), atom.table().name()),
+                                    columns)));
+                }
+            }
+        }
+        return Multimaps.index(found, Hop::from);
     }
 }

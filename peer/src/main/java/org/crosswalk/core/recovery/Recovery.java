@@ -261,7 +261,10 @@ public final class Recovery {
             case COLLECTING -> phase = waitingFor().isEmpty() ? beginRepair() : phase;
             case STANDING_IN -> phase = standInSome();
             case REPLAYING -> phase = replaySome();
-            case GATHERING -> phase = delivery.links.stream().allMatch(this::hasGatheredFrom) ? Phase.SPEAKING : phase;
+            case GATHERING ->
+                phase = delivery.links.stream().allMatch(this::hasGatheredFrom) && checkSeals()
+                        ? Phase.SPEAKING
+                        : phase;
             case SPEAKING -> phase = speakSome();
             case EXCHANGING -> {
                 return waitingFor().isEmpty() && endSome();
@@ -276,6 +279,7 @@ public final class Recovery {
         layers.batch().forEach(Space.LOG.key(), (key, _) -> {
             meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
         });
+        SetAside.logThoseOfRetired(layers, clock);
         meta.repair = clock.forRepair(delivery.wallMs());
         delivery.outboxes.begin(root());
         delivery.deposits.log().noteRepair(meta.repair);
@@ -305,6 +309,15 @@ public final class Recovery {
 
     private boolean hasGatheredFrom(Link link) {
         return isListed(link) && (supplies.hasSomeFrom(link) || link.isRecovering());
+    }
+
+    /** Returns whether all have answered. */
+    private boolean checkSeals() {
+        boolean areChecked = true;
+        for (Link link : delivery.links) {
+            areChecked &= delivery.deposits.sealChecks.check(link, delivery.pages.mark(link.peer));
+        }
+        return areChecked;
     }
 
     private Phase speakSome() {
@@ -345,6 +358,7 @@ public final class Recovery {
         layers.replay().rows.forgetViews();
         firstRead.begin();
         layers.holds().showAndCheckAll(firstRead.decide());
+        SetAside.discard(layers.batch());
         phase = Phase.READY;
         meta.isRecovering = false;
         meta.forgottenSteps = meta.lastStep = 1;

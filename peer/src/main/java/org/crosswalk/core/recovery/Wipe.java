@@ -23,6 +23,7 @@ public final class Wipe {
             Space.SHOWN,
             Space.FORMER_NEIGHBOUR,
             Space.REPEAT,
+            Space.SET_ASIDE,
             Space.DEFINITION,
             Space.ALIAS,
             Space.OLD_PAGE,
@@ -44,7 +45,7 @@ public final class Wipe {
         EnumSet.complementOf(KEPT).forEach(space -> clear(store, space));
     }
 
-    private static void clear(Store store, Space space) {
+    static void clear(Store store, Space space) {
         byte[] end = {(byte) (space.code + 1)};
         byte[] from = {(byte) space.code};
         while (true) {

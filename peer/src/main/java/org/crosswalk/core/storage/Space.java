@@ -19,6 +19,7 @@ public enum Space {
     REPEAT('Q'),
     RUN('N'),
     LEFTOVER('F'),
+    SET_ASIDE('_'),
     DEFINITION('D'),
     OLD_PAGE('Y'),
     PICTURE('Z'),

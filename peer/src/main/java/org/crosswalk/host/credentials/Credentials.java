@@ -75,6 +75,15 @@ public record Credentials(Path folder) {
         return key(NETWORK_KEY);
     }
 
+    /** Returns whether the other has one that this user may read. */
+    public boolean takeNetworkKeyOf(Credentials other) throws IOException {
+        Path theirs = other.folder.resolve(NETWORK_KEY);
+        if (Files.isReadable(theirs)) {
+            PrivateFiles.write(folder.resolve(NETWORK_KEY), Files.readString(theirs));
+        }
+        return Files.isReadable(theirs);
+    }
+
     public byte[] peerKey() throws IOException {
         return key(PEER_KEY);
     }

@@ -42,6 +42,11 @@ public record DefinitionChange(Network before, Network after) {
         }
     }
 
+    /** Whatever editions the two follow. */
+    public boolean isNone() {
+        return before.peers().equals(after.peers()) && before.mappings().equals(after.mappings());
+    }
+
     /** A peer counts as changed if its addresses have. */
     public Difference peers() {
         return compare(

@@ -305,6 +305,10 @@ public record Applied(Path folder) {
         if (!change.before().peers().keySet().equals(change.after().peers().keySet())) {
             Retirements.requireSafe(network(), change.after());
         }
+        // A bundle may skip the editions that made it safe.
+        if (!isBundle()) {
+            Removals.requireKeptRowsStay(change);
+        }
     }
 
     boolean hasRunHere(String peer) {
@@ -322,7 +326,7 @@ public record Applied(Path folder) {
             throw new IllegalArgumentException(
                     ("nothing was changed, since the invented ids in %s would get other placeholders, and the ids that were filled"
                                     + " in there and the edits of those rows would be orphaned. If you rename a mapping,"
-                                    + " change its text in another step."
+                                    + " change its text in another step, and choose a name that none has had."
                                     + " To go ahead all the same, run 'crosswalk apply --rename-ids'")
                             .formatted(String.join(", ", renamed)));
         }

@@ -74,8 +74,9 @@ public record Launch(@Nullable Sources sources, Network network, String warning,
         boolean isAdding = false;
         try {
             Sources edited = applied.proposed();
-            DefinitionChange change = new DefinitionChange(before, edited.equals(inForce) ? before : edited.read());
-            if (change.after().equals(change.before())) {
+            DefinitionChange change =
+                    new DefinitionChange(applied.network(), edited.equals(inForce) ? before : edited.read());
+            if (change.isNone()) {
                 return new Launch(null, before, "", false);
             }
             // Clients go by the folder's addresses, and the old ones may be no use on this machine.

@@ -1,13 +1,18 @@
 package org.crosswalk.host.process;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.model.network.Coverage;
+import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;
 
@@ -60,6 +65,7 @@ public final class Removals {
         List<String> removals = new ArrayList<>();
         uncovered(change, change.mappings().changed())
                 .forEach(name -> removals.add("mapping " + name + " may give fewer rows or columns"));
+        removals.addAll(NewValues.removals(change));
         change.droppedColumns().forEach(name -> removals.add("column " + name + " is dropped"));
         for (String name : change.trust()) {
             Peer before = change.before().peer(name);
@@ -90,6 +96,35 @@ public final class Removals {
                 narrowings(change),
                 "--keep-rows keeps only what has come from a peer or by a mapping that is removed."
                         + " Make this change in a step of its own, with --drop-rows");
+    }
+
+    /** A mapping that takes the name of one whose rows were kept takes over those rows, so it must give them all. */
+    static void requireKeptRowsStay(DefinitionChange change) {
+        List<List<Version>> before = Atlas.of(change.before()).numbers.texts();
+        Set<String> written =
+                Sets.union(change.mappings().added(), change.mappings().changed());
+        for (int number = 0; number < before.size(); number++) {
+            Version kept = before.get(number).getLast();
+            if (kept.fate() != Fate.KEPT || !written.contains(kept.mapping().name())) {
+                continue;
+            }
+            Mapping now = Atlas.of(change.after()
+                            .after(
+                                    change.before(),
+                                    Edition.stampAfter(change.before().since().clock()),
+                                    false))
+                    .numbers
+                    .texts()
+                    .get(number)
+                    .getLast()
+                    .mapping();
+            if (!Coverage.isCovered(kept.mapping(), List.of(now))) {
+                throw new IllegalArgumentException(
+                        ("nothing was changed, since the rows of an earlier mapping %s were kept, and the new one may give fewer."
+                                        + " Give it another name. To take those rows back instead, put that mapping back as it was, and then change it with --drop-rows")
+                                .formatted(now.name()));
+            }
+        }
     }
 
     private static void refuse(List<String> removals, String advice) {

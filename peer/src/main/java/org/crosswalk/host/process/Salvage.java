@@ -45,7 +45,7 @@ public final class Salvage {
      * What has been written.
      *
      * @param held the lines of {@link #HELD_FILE}, which is written only if there are any
-     * @param wasRecovering whether it had no tables, so that these come from its own log alone
+     * @param wasRecovering whether it had no tables, so that these come from its own log and what a backup had
      */
     public record Outcome(SortedMap<String, Long> rows, int held, boolean wasRecovering) {}
 
@@ -68,6 +68,7 @@ public final class Salvage {
                 applied.copyTo(work);
             }
             new Issuer(work, alone).ensure(List.of(name));
+            takeNetworkKey(applied.folder(), Credentials.of(work, name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
             boolean wasRecovering;
             Network running = alone;
@@ -85,6 +86,15 @@ public final class Salvage {
             return new Outcome(rows, exportHeld(lines(held, running, name, work), to), wasRecovering);
         } finally {
             PrivateFiles.deleteAll(work);
+        }
+    }
+
+    /** The placeholders of columns that a mapping leaves out are computed under it, and every peer has it. */
+    private static void takeNetworkKey(Path network, Credentials own) throws IOException {
+        for (String holder : Credentials.holdersIn(network)) {
+            if (own.takeNetworkKeyOf(Credentials.of(network, holder))) {
+                return;
+            }
         }
     }
 

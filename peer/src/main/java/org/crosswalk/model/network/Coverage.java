@@ -48,10 +48,31 @@ public final class Coverage {
 
     /** The others must have the old one's source and target. */
     public static boolean isCovered(Mapping old, List<Mapping> others) {
+        return old.conditions().contains(new Expression.Literal(new Value.Bool(false)))
+                || old.head().stream().allMatch(of(old, others)::isGiven);
+    }
+
+    /** The columns of an old head in which the others give something in place of its formula, or of the default. */
+    public static List<Integer> computedAnew(Mapping old, Mapping.Atom atom, List<Mapping> others) {
+        Coverage coverage = of(old, others);
+        List<Head> same = coverage.withTheKeyOf(atom);
+        Map<Integer, Expression> before = new HashMap<>();
+        atom.terms().forEach(term -> before.put(term.column(), term.value()));
+        return IntStream.range(0, atom.table().columns().size())
+                .filter(column -> before.get(column) instanceof Expression term
+                        ? !coverage.isInvented(term)
+                        : atom.table().columns().get(column).defaultValue().isReal())
+                .filter(column -> !same.isEmpty()
+                        && same.stream()
+                                .noneMatch(head -> Objects.equals(head.terms().get(column), before.get(column))))
+                .boxed()
+                .toList();
+    }
+
+    private static Coverage of(Mapping old, List<Mapping> others) {
         Coverage coverage = new Coverage(old);
         others.forEach(other -> coverage.lay(other, 0, Map.of(), List.of()));
-        return old.conditions().contains(new Expression.Literal(new Value.Bool(false)))
-                || old.head().stream().allMatch(coverage::isGiven);
+        return coverage;
     }
 
     /**
@@ -114,19 +135,23 @@ public final class Coverage {
 
     /** The row must keep its key. Another column may be computed in a new way. */
     private boolean isGiven(Mapping.Atom atom) {
-        List<Mapping.Term> real =
-                atom.terms().stream().filter(term -> !isInvented(term.value())).toList();
-        List<Head> same = heads.stream()
-                .filter(head -> head.table().equals(atom.table().name()))
-                .filter(head -> real.stream()
-                        .filter(term -> atom.table().key().contains(term.column()))
-                        .allMatch(term -> term.value().equals(head.terms().get(term.column()))))
-                .toList();
+        List<Head> same = withTheKeyOf(atom);
         return !same.isEmpty()
-                && real.stream()
+                && atom.terms().stream()
+                        .filter(term -> !isInvented(term.value()))
                         .allMatch(term -> same.stream()
                                 .map(head -> head.terms().get(term.column()))
                                 .anyMatch(value -> value != null && keeps(value, term.value())));
+    }
+
+    private List<Head> withTheKeyOf(Mapping.Atom atom) {
+        return heads.stream()
+                .filter(head -> head.table().equals(atom.table().name()))
+                .filter(head -> atom.terms().stream()
+                        .filter(term ->
+                                !isInvented(term.value()) && atom.table().key().contains(term.column()))
+                        .allMatch(term -> term.value().equals(head.terms().get(term.column()))))
+                .toList();
     }
 
     /** The new formula reads all that the old one did, and has no further way to come out as NULL. A constant was entered by nobody. */

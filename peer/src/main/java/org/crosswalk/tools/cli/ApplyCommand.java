@@ -64,12 +64,13 @@ final class ApplyCommand implements Callable<Integer> {
             out.println("No peer has run from " + network.folder + ", so there is nothing to change.");
             return 0;
         }
-        DefinitionChange change = new DefinitionChange(applied.sources().read(), next);
-        if (change.before().equals(change.after())) {
+        DefinitionChange change = new DefinitionChange(applied.network(), next);
+        if (change.isNone()) {
             out.println("The folder has the definition that is in force.");
         } else {
             new ChangePreview(network.folder, change, keepsRows, all, out).print();
             applied.requireSafe(change);
+            Misfits.requireNone(network.folder, change, out);
         }
         if (preview) {
             return 0;

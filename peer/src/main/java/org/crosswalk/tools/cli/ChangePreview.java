@@ -3,9 +3,15 @@ package org.crosswalk.tools.cli;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.process.Removals;
+import org.crosswalk.model.network.Mapping;
 
 /** Says what a change of definition would do. */
 record ChangePreview(Path folder, DefinitionChange change, boolean keepsRows, boolean showsAll, PrintWriter out) {
@@ -36,15 +42,30 @@ record ChangePreview(Path folder, DefinitionChange change, boolean keepsRows, bo
         print("These go through their rows first, and answer nobody meanwhile", change.rechecks());
     }
 
-    /** A text that is changed or new may give some of them again. */
+    /** A text that is changed or new may give some of them again, and one that stays beside a removed one may have given them. */
     private void print(LossCount count) {
+        Set<String> removed = change.mappings().removed();
         String bound = change.mappings().changed().isEmpty()
                         && change.mappings().added().isEmpty()
+                        && Collections.disjoint(
+                                hops(change.after().mappings().stream()),
+                                hops(change.before().mappings().stream().filter(old -> removed.contains(old.name()))))
                 ? ""
                 : ", at most";
         print("Rows that would go" + bound, count.rows());
         print("Values that would leave other rows" + bound, count.values());
         print("These could not be asked how many", count.unasked());
+    }
+
+    private static Set<List<String>> hops(Stream<Mapping> mappings) {
+        return mappings.flatMap(mapping -> mapping.head().stream()
+                        .flatMap(head -> mapping.body().stream()
+                                .map(atom -> List.of(
+                                        mapping.source(),
+                                        atom.table().name(),
+                                        mapping.target(),
+                                        head.table().name()))))
+                .collect(Collectors.toSet());
     }
 
     private void print(String things, DefinitionChange.Difference difference, String changes) {

@@ -47,7 +47,7 @@ final class SalvageCommand implements Callable<Integer> {
             spec.commandLine()
                     .getOut()
                     .println("This folder was recovering. Those are only the rows that were entered at " + peer.name()
-                            + ", as far as it had its log back, and none of its edits of other peers' rows.");
+                            + ", as far as it had its log back, and those of a backup that it was restored from.");
         }
         return 0;
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,15 @@ class ChangeTest {
 
         assertThat(InventedIds.renamed(people(out), people(out + back))).isEmpty();
         assertThat(InventedIds.renamed(people(out + back), people(out))).isEmpty();
+    }
+
+    @Test
+    void aRenamingToANameThatAnotherMappingHasHadIs() {
+        String second = "mapping second: north.student(id: s, email: e) -> south.person(id: p, email: e).";
+        Network before = people(second).after(people(PEOPLE), Edition.stampAfter(5), false);
+
+        assertThat(InventedIds.renamed(before, people(second.replace("second", "people"))))
+                .containsExactly("south.person.id");
     }
 
     private static Network people(String mappings) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.network.Network;
@@ -117,6 +118,51 @@ class RemovalsTest {
         assertThat(Removals.of(new DefinitionChange(ofAll, ofExams))).isEmpty();
         assertThat(Removals.of(new DefinitionChange(trusting, network(SCHEMA, EXAMS, "[trust]\nrank = { a = -1 }"))))
                 .isEmpty();
+    }
+
+    @Test
+    void aNewDefaultTakesRowsBackOnlyInTheirKey() {
+        String schema = "CREATE TABLE exam (id INTEGER, year INTEGER DEFAULT %d, grade INTEGER, PRIMARY KEY (%s));";
+        Function<String, List<String>> withKey = key -> Removals.of(new DefinitionChange(
+                network(schema.formatted(2025, key), EXAMS, ""), network(schema.formatted(2026, key), EXAMS, "")));
+
+        assertThat(withKey.apply("id")).isEmpty();
+        assertThat(withKey.apply("id, year")).containsExactly("rows get other keys by new values in b.exam.year");
+    }
+
+    @Test
+    void soDoesANewFormulaForTheColumnThatNamesAnInventedId() {
+        String schema = SCHEMA.replace("name TEXT", "name TEXT UNIQUE");
+        String rule = "mapping m: a.student(name: n, faculty: f) -> b.student(id: p, name: %s, faculty: %s).";
+        Network before = network(schema, rule.formatted("n", "f"), "");
+
+        assertThat(Removals.of(new DefinitionChange(before, network(schema, rule.formatted("n", "upper(f)"), ""))))
+                .isEmpty();
+        assertThat(Removals.of(new DefinitionChange(before, network(schema, rule.formatted("upper(n)", "f"), ""))))
+                .containsExactly("rows get other keys by new values in b.student.name");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            b.exam(id: i, grade: g), g < 5 -> b.student(id: i)      | 1
+            b.exam(id: i, grade: 5) -> b.student(id: i)             | 1
+            b.exam(grade: g) -> b.student(id: CAST(g AS INTEGER))   | 1
+            b.exam(id: i, grade: g), i < 5 -> a.exam(id: i, grade: g) | 0
+            """)
+    void aNewScaleTakesRowsBackWhereALaterMappingSelectsByIt(String later, int causes) {
+        String rest = "mapping later: " + later + ".";
+
+        assertThat(removals(EXAMS + rest, EXAMS.replace("grade: g).", "grade: g * 10).") + rest))
+                .hasSize(causes);
+    }
+
+    @Test
+    void soDoesAWiderTypeUnderADivision() {
+        String halves = EXAMS.replace(" ->", ", g / 2 = 3 ->");
+
+        assertThat(Removals.of(new DefinitionChange(
+                        network(SCHEMA.replace("DECIMAL(4,1)", "INTEGER"), halves, ""), network(SCHEMA, halves, ""))))
+                .hasSize(1);
     }
 
     private static List<String> removals(String before, String after) {

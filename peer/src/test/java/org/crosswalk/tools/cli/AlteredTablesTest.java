@@ -107,6 +107,27 @@ class AlteredTablesTest {
                 .doesNotContain("'B'");
     }
 
+    @Test
+    void aDecimalThatIsTooSmallForAValueIsRefused() throws Exception {
+        sql("north", "UPDATE exam SET grade = 10 WHERE id = 2");
+        append("north", "ALTER TABLE exam ALTER COLUMN grade TYPE DECIMAL(2,1);");
+
+        assertThat(run(1, "apply", site.net())).contains("nothing was changed", "1 of the values in north.exam.grade");
+    }
+
+    @Test
+    void aNarrowerMappingCannotTakeTheNameOfOneWhoseRowsWereKept() throws Exception {
+        String narrower = MAPPINGS.replace("grade: g) -> south", "grade: g), i > 5 -> south");
+        write("mappings/all.map", MAPPINGS.substring(MAPPINGS.indexOf("mapping back")));
+        run(0, "apply", site.net(), "--keep-rows");
+
+        write("mappings/all.map", narrower);
+        assertThat(run(1, "apply", site.net())).contains("nothing was changed", "another name");
+
+        write("mappings/all.map", narrower.replace("mapping out", "mapping later"));
+        run(0, "apply", site.net());
+    }
+
     private void sql(String peer, String statement) {
         run(0, "sql", site.net(), peer, statement);
         site.settle();

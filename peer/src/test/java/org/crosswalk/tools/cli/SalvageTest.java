@@ -131,6 +131,22 @@ class SalvageTest {
         assertThat(folder.resolve("out/held/edits.csv")).content().containsPattern("4712.*grade,9");
     }
 
+    @Test
+    void aFilledIdAndTheReferencesOfAColumnThatAMappingLeavesOutStay() throws Exception {
+        define(
+                "south",
+                "); CREATE TABLE staff (id INTEGER PRIMARY KEY); CREATE TABLE thesis (id INTEGER PRIMARY KEY, examiner INTEGER NOT NULL REFERENCES staff");
+        network.mapping("theses", "north.exam(id: i) -> south.thesis(id: i)");
+        run(0, "apply", site.net());
+        run(0, "sql", site.net(), "north", "INSERT INTO exam (id) VALUES (1)");
+        site.settle();
+        run(0, "sql", site.net(), "south", "UPDATE staff SET id = 77");
+
+        salvage();
+
+        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
+    }
+
     private String salvage() throws Exception {
         site.kill("south");
         return run(

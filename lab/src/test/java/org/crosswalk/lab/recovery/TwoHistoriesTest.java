@@ -1,0 +1,91 @@
+package org.crosswalk.lab.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.lab.sim.MemoryStore;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
+import org.junit.jupiter.api.Test;
+
+/** What was entered after a backup or a snapshot is kept, next to what is entered once that has been put back. */
+class TwoHistoriesTest {
+    private final Exams net = new Exams("north>south south>west");
+
+    @Test
+    void aPeerThatGoesBackUnnoticedWithItsOnlyNeighbourGetsItsLogFromBeyond() {
+        net.enter("north", "exam", 1);
+        net.cluster.runUntilQuiet();
+        MemoryStore north = net.host("north").disk().copy();
+        MemoryStore south = net.host("south").disk().copy();
+        net.enter("north", "exam", 5);
+        net.cluster.runUntilQuiet();
+
+        net.host("north").restore(north);
+        net.host("south").restore(south);
+        net.start("north", "south");
+
+        assertThat(net.staying()).map(peer -> net.count(peer, "exam")).containsOnly(6);
+    }
+
+    @Test
+    void aDeleteOrANewKeyEndsOnlyTheRowThatItsAuthorSaw() {
+        MemoryStore backup = net.backUp("north");
+        commit(insert(7, 1), insert(8, 2));
+
+        editRestored(backup, insert(7, 3), insert(8, 4), update(7, 0, 107), delete(8));
+
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("107 3", "7 1", "8 2"));
+    }
+
+    @Test
+    void aRegradeIsListedIfTheOtherHistoryHasRenumberedOrDeletedItsRow() {
+        commit(insert(1, 5), insert(2, 5), insert(3, 5), insert(4, 5), insert(5, 5), update(4, 1, 6), update(5, 1, 6));
+        MemoryStore backup = net.backUp("north");
+        commit(update(1, 0, 101), update(2, 1, 9), delete(3));
+
+        editRestored(backup, update(1, 1, 9), update(3, 1, 9), update(2, 0, 102), update(4, 0, 104), delete(5));
+
+        assertThat(exams("north")).containsExactly("101 5", "102 5", "104 6");
+        assertThat(net.host("north").engine().status().orphans().count()).isEqualTo(3);
+    }
+
+    private void editRestored(MemoryStore backup, Edit... edits) {
+        net.host("south").kill();
+        net.host("north").restore(backup);
+        net.start("north");
+        commit(edits);
+        net.start("south");
+    }
+
+    /** Each in a transaction of its own. */
+    private void commit(Edit... edits) {
+        for (Edit edit : edits) {
+            assertThat(net.cluster.commit("north", null, List.of(edit))).isInstanceOf(Outcome.Committed.class);
+        }
+        net.cluster.runUntilQuiet();
+    }
+
+    private Edit insert(int id, int grade) {
+        return new Edit.Insert(net.table("north", "exam"), Map.of(0, new Value.Int(id), 1, new Value.Int(grade)));
+    }
+
+    private Edit update(int id, int column, int value) {
+        return new Edit.Update(
+                net.table("north", "exam"), List.of(new Value.Int(id)), Map.of(column, new Value.Int(value)));
+    }
+
+    private Edit delete(int id) {
+        return new Edit.Delete(net.table("north", "exam"), List.of(new Value.Int(id)));
+    }
+
+    private List<String> exams(String peer) {
+        return net.host(peer).read().rows("exam").values().stream()
+                .map(row -> Values.text(row.get(0)) + " " + Values.text(row.get(1)))
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,103 @@
+package org.crosswalk.core.recovery;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.lineage.StampClock;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Replay;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
+import org.crosswalk.core.store.Encoder;
+import org.crosswalk.core.store.Store;
+import org.crosswalk.model.value.Tau;
+
+/**
+ * What an old copy of a disk has from its neighbours, kept until its recovery has ended. If one of them is retired with its rows
+ * meanwhile, nobody else could send those again.
+ */
+public final class SetAside {
+    private static final int ROWS_OF_A_PAGE = 1_000;
+
+    private SetAside() {}
+
+    /** Before a recovery's first wipe. */
+    public static void allEvents(Plan plan, Replay replay, Store store) {
+        Wipe.clear(store, Space.SET_ASIDE);
+        Batch batch = new Batch(store);
+        long pages = 0;
+        for (Rel rel : plan.rels) {
+            for (List<Row> rows = replay.rows.page(rel, null, ROWS_OF_A_PAGE);
+                    !rows.isEmpty();
+                    rows = replay.rows.page(rel, rows.getLast().id, ROWS_OF_A_PAGE)) {
+                List<Change> retractions = new ArrayList<>();
+                rows.forEach(row -> replay.retract(row, feed -> feed >= Link.eventFeed(0), retractions));
+                putPage(pages++, retractions, batch);
+                batch.commit();
+                replay.rows.trim();
+            }
+        }
+    }
+
+    private static void putPage(long number, List<Change> retractions, Batch batch) {
+        retractions.stream()
+                .map(Change::adopted)
+                .collect(Collectors.groupingBy(change -> change.feed))
+                .forEach((feed, changes) ->
+                        batch.put(Space.SET_ASIDE.key().number(feed).fixed64(number), entry(changes, Tau.NONE)));
+    }
+
+    private static Encoder entry(List<Change> changes, Tau stamp) {
+        Encoder out = new Encoder().tau(Tau.NONE);
+        return out.list(changes, change -> change.write(out, stamp));
+    }
+
+    /** Once the log is back: adds the events of the neighbours whose rows are to be kept, unless the lost disk had logged its own. */
+    static void logThoseOfRetired(Layers layers, StampClock clock) {
+        Plan plan = layers.plan();
+        Batch batch = layers.batch();
+        List<Link> retired = layers.delivery().links.stream()
+                .filter(link -> hasKeptRows(plan, link))
+                .toList();
+        if (retired.isEmpty()) {
+            return;
+        }
+        Set<Integer> logged = new HashSet<>();
+        batch.forEach(
+                Space.LOG.key(),
+                (key, entry) -> Change.readEntry(plan, Decoder.ofKey(key).tau(), entry)
+                        .forEach(change -> logged.add(change.feed)));
+        List<byte[]> pages = new ArrayList<>();
+        retired.stream()
+                .map(link -> link.eventFeed())
+                .filter(feed -> !logged.contains(feed))
+                .forEach(feed -> batch.forEach(Space.SET_ASIDE.key().number(feed), (_, page) -> pages.add(page)));
+        for (byte[] page : pages) {
+            Tau stamp = clock.forEdition();
+            batch.put(Space.LOG.key().tau(stamp), entry(Change.readEntry(plan, Tau.NONE, page), stamp));
+        }
+    }
+
+    private static boolean hasKeptRows(Plan plan, Link link) {
+        return link.isClosed
+                && plan.atlas.numbers.versionsOf(plan.self).stream()
+                        .anyMatch(text -> text.fate() == Fate.KEPT
+                                && text.mapping().source().equals(link.name))
+                && plan.atlas.numbers.fate(link.peer) == Fate.KEPT;
+    }
+
+    /** As the recovery ends. */
+    static void discard(Batch batch) {
+        List<byte[]> keys = new ArrayList<>();
+        batch.forEach(Space.SET_ASIDE.key(), (key, _) -> keys.add(key));
+        keys.forEach(batch::delete);
+    }
+}
