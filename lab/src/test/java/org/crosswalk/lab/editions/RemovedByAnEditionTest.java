@@ -209,4 +209,20 @@ class RemovedByAnEditionTest {
                 .apply(NORTH_SOUTH, SOUTH_WEST);
         assertThat(story.exams("west")).isEmpty();
     }
+
+    /** Their bodies have no common table. Joined row with row, they would keep a large source busy for days. */
+    @Test
+    void aMappingFromAnotherTableTakesOverOnlyThePastOfRowsThatBothGive() {
+        Story story = new Story(copy("north", "south"))
+                .put("north", "exam", "e1", "A")
+                .put("north", "visit", "e1")
+                .put("north", "visit", "SECRET")
+                .delete("north", "visit", "SECRET")
+                .grade("south", "e1", "B");
+
+        story.apply("mapping visits: north.visit(id: e) -> south.exam(id: e).");
+
+        assertThat(story.exams("south")).isEqualTo("e1 B");
+        assertThat(story.heardBy("south")).doesNotContain("SECRET");
+    }
 }

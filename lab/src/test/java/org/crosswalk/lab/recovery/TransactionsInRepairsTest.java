@@ -118,6 +118,18 @@ class TransactionsInRepairsTest {
         assertThat(net.count("south", "exam")).isEqualTo(1);
     }
 
+    @Test
+    void aLaptopsLastTransactionsThatSendNothingAreNotListedAfterItsCampussRecovery() {
+        Exams net = new Exams("laptop>north north>south south>north");
+        net.enter("laptop", "exam", 1);
+        net.enter("laptop", "room", 3);
+        net.cluster.runUntilQuiet();
+
+        net.wipe("north");
+
+        assertThat(net.cluster.hosts()).allMatch(host -> host.engine().held(null, 10).isEmpty());
+    }
+
     /** The old key and the new one are so far apart that they come in different messages. */
     @Test
     void aRenameThatTravelsInARepairShowsInOneStep() {

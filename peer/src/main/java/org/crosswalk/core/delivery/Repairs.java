@@ -93,8 +93,10 @@ final class Repairs {
                 .filter(link -> !link.isLaptop)
                 .forEach(link -> Notice.writeAnything(plan, link.peer, Notice.RIDER, anything));
         for (Link laptop : links.stream().filter(Link::isLaptop).toList()) {
+            // A later one may send nothing, and is then not sealed until another follows it.
+            Tau lastTaken = sealer.lastTakenOf(laptop);
             publishForEach(
-                    unsealed(pages.mark(laptop.peer), Tau.stamp(Long.MAX_VALUE, laptop.peer)), anything.toBytes());
+                    unsealed(pages.mark(laptop.peer), Tau.stamp(Long.MAX_VALUE, laptop.peer)).stream().filter(lastTaken::isAtLeast).toList(), anything.toBytes());
         }
     }
 

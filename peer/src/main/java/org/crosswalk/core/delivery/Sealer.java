@@ -70,6 +70,10 @@ final class Sealer {
         return origins.containsKey(peer);
     }
 
+    Tau lastTakenOf(Link laptop) {
+        return origin(laptop.peer).launched;
+    }
+
     boolean hasUnanswered(Link laptop) {
         return !origin(laptop.peer).unanswered.isEmpty();
     }

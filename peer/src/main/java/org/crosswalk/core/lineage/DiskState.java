@@ -25,9 +25,24 @@ public final class DiskState {
         return batch.counter(RESTORED) != 0;
     }
 
+    public static boolean isBlank(Store store) {
+        return new Meta(new Batch(store)).wasBlank;
+    }
+
+    /** A restored peer's edits must count as later than those of its lost disk, whose clock may have been ahead. */
+    public static void advanceIfRestored(Store store, long clock) {
+        Batch batch = new Batch(store);
+        Meta meta = new Meta(batch);
+        if (isRestored(batch) && meta.clock < clock) {
+            meta.clock = clock;
+            meta.save(batch);
+            batch.commit();
+        }
+    }
+
     public static DiskVersion versionOf(Store store) {
         Meta meta = new Meta(new Batch(store));
-        return new DiskVersion(meta.life, meta.run, meta.version());
+        return new DiskVersion(meta.life, meta.run, meta.version(), meta.clock);
     }
 
     /** Whether a store has data, and is from before this version or from another history. One in a recovery starts over anyway. */

@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
 
 /** Finds the own edits that have lost their row. */
@@ -27,11 +28,12 @@ final class Orphans {
                     ? Binding.lostFills(state)
                     : List.of();
         }
-        return state.strays(rel).stream()
+        Stream<Mark> corrections = state.strays(rel).stream()
                 .filter(mark -> state.lives(rel).stream()
                         .noneMatch(life -> life.births.has(mark.birth())
                                 && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
-                                        || hasHeir(rel, new Image.Piece(key, life)))))
+                                        || hasHeir(rel, new Image.Piece(key, life)))));
+        return Stream.concat(corrections, MissedUpdates.in(state, rel, world).stream())
                 .toList();
     }
 

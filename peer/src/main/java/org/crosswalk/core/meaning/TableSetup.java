@@ -50,7 +50,12 @@ final class TableSetup {
         plan.keptCorrections.add(
                 rel.listing("kept", state -> KeptCorrection.isIn(state.inputs) ? List.of(Value.NULL) : List.of()));
         plan.keptCorrections.getLast().isWatched = false;
-        plan.strays.add(rel.listing("strays", state -> state.strays(rel).isEmpty() ? List.of() : List.of(Value.NULL)));
+        plan.strays.add(rel.listing(
+                "strays",
+                state -> state.strays(rel).isEmpty()
+                                && MissedUpdates.suspects(state, rel).isEmpty()
+                        ? List.of()
+                        : List.of(Value.NULL)));
         plan.strays.getLast().isWatched = false;
         plan.strays.getLast().isOfThePresent = true;
     }

@@ -150,7 +150,8 @@ final class Transition {
             return;
         }
         if (isOwn || rel.trust.acceptsDeletesOf(next.txn)) {
-            for (Tau birth : life.births.stream().toArray(Tau[]::new)) {
+            for (Tau birth : (isOwn ? seenWith(body.birth(), life) : life.births)
+                    .stream().toArray(Tau[]::new)) {
                 next.erasures = plusOnce(
                         next.erasures,
                         new Erasure(birth, column, isOwn ? next.txn.previous() : body.latest(), next.txn, isOwn));
@@ -159,6 +160,17 @@ final class Transition {
         if (!body.is(Claim.STAYS_HERE)) {
             pass(life.birth, column, body.latest());
         }
+    }
+
+    /** An edit names the first birth that its author saw. A restored peer may not have seen an earlier own row under that key. */
+    private Stamps seenWith(Tau named, Life life) {
+        Stamps own = Stamps.NONE;
+        for (Statement statement : life.statements) {
+            own = statement.isOwn() ? own.with(statement.births()) : own;
+        }
+        Stamps unseen =
+                own.has(named) && !named.equals(life.birth) ? own.only(birth -> !birth.equals(named)) : Stamps.NONE;
+        return life.births.only(birth -> !unseen.has(birth));
     }
 
     private void pass(Tau birth, int column, Tau saw) {

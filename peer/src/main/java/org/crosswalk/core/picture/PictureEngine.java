@@ -1,6 +1,5 @@
 package org.crosswalk.core.picture;
 
-import org.crosswalk.core.replay.Change;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.PictureState.Source;
 import org.crosswalk.core.picture.PictureState.Stage;
 import org.crosswalk.core.recovery.Wipe;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;

@@ -36,6 +36,7 @@ public record Credentials(Path folder) {
     static final String NETWORK_KEY = "network.key";
     static final String PEER_KEY = "peer.key";
     static final String TIES_STORES = "ties-stores";
+    static final String KEYS_SUM = "keys.sha256";
     static final String ID_RANGE = "id-range";
     private static final String OUTRANKED = "outranked-";
     private static final String HAS_RUN = "has-run";
@@ -80,6 +81,7 @@ public record Credentials(Path folder) {
         Path theirs = other.folder.resolve(NETWORK_KEY);
         if (Files.isReadable(theirs)) {
             PrivateFiles.write(folder.resolve(NETWORK_KEY), Files.readString(theirs));
+            noteKeysAsWhole();
         }
         return Files.isReadable(theirs);
     }
@@ -104,6 +106,27 @@ public record Credentials(Path folder) {
     /** Tells one pair of network key and peer key from another, and gives neither away. */
     public String fingerprint() throws IOException {
         return Hashing.sha256().hashBytes(Bytes.concat(networkKey(), peerKey())).toString();
+    }
+
+    /** A damaged key is as good as any to an empty disk, whose recovery would then take the peer's rows from everybody. */
+    public void requireWholeKeys() throws IOException {
+        if (Files.exists(folder.resolve(KEYS_SUM)) && !line(KEYS_SUM).equals(fingerprint())) {
+            throw new IOException(
+                    "%s, %s or %s in %s is damaged, since they do not agree. Put back a good copy of those files"
+                            .formatted(NETWORK_KEY, PEER_KEY, KEYS_SUM, folder));
+        }
+    }
+
+    /** For keys that are new, or that a store has vouched for. */
+    public void noteKeysAsWhole() throws IOException {
+        if (Files.isWritable(folder)) {
+            writeChanged(Map.of(KEYS_SUM, fingerprint() + "\n"));
+        }
+    }
+
+    /** Tokens alone, as for another peer's status, are not enough to run a peer. */
+    boolean hasKeys() {
+        return !Files.notExists(folder.resolve(PEER_KEY));
     }
 
     /** Whether every store that these keys have written names them. Keys that are older than that rule do not say so. */

@@ -195,11 +195,15 @@ public final class Issuer {
 
     /** The peers to start from this folder: all, unless it is one peer's bundle. */
     public Collection<String> residents() {
-        return isBundle() ? issued() : network.peers().keySet();
+        return isBundle() ? withKeys() : network.peers().keySet();
     }
 
     public boolean isBundle() {
-        return !Files.exists(authorityFolder) && issued().size() == 1;
+        return !Files.exists(authorityFolder) && withKeys().size() == 1;
+    }
+
+    private List<String> withKeys() {
+        return issued().stream().filter(peer -> credentials(peer).hasKeys()).toList();
     }
 
     /** The peers that have credentials in this folder. */
@@ -217,6 +221,7 @@ public final class Issuer {
             files.put(file, authority.shared(file));
         }
         PrivateFiles.writeFolder(credentials(peer.name()).folder(), files);
+        credentials(peer.name()).noteKeysAsWhole();
     }
 
     private Authority revoking(String peer) throws IOException, GeneralSecurityException {

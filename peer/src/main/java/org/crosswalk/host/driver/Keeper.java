@@ -249,6 +249,11 @@ public final class Keeper {
         boolean isRestored;
         try {
             Upgrade.endIfDue(store, network.stored().peer(name), data);
+            if (DiskState.isBlank(store)) {
+                credentials.requireWholeKeys();
+            } else {
+                credentials.noteKeysAsWhole();
+            }
             lastVersion.check(store);
             isRestored = DiskState.isRestored(new Batch(store));
             // Without a neighbour, what the backup lacks is lost, and has to be sent again.

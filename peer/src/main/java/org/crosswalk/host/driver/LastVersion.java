@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LastVersion {
     private static final Logger LOG = Logger.getLogger("store");
-    private static final Pattern LINE = Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{16}) ([0-9a-f]{16})\n");
+    private static final Pattern LINE =
+            Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{16}) ([0-9a-f]{16})(?: ([0-9a-f]{16}))?\n");
 
     private final Path file;
     private @Nullable DiskVersion written;
@@ -38,6 +40,9 @@ final class LastVersion {
                     "the data folder is older than one that this peer has run on, and is taken for a restored backup");
             DiskState.markRestored(store);
         }
+        if (last != null) {
+            DiskState.advanceIfRestored(store, last.clock());
+        }
     }
 
     /** Takes a version that is on disk. */
@@ -45,7 +50,8 @@ final class LastVersion {
         if (version.equals(written)) {
             return;
         }
-        String line = "%016x %016x %016x\n".formatted(version.life(), version.run(), version.turn());
+        String line =
+                "%016x %016x %016x %016x\n".formatted(version.life(), version.run(), version.turn(), version.clock());
         try {
             if (written == null) {
                 PrivateFiles.write(file, line);
@@ -67,13 +73,15 @@ final class LastVersion {
     DiskVersion read() {
         try {
             Matcher line = LINE.matcher(Files.readString(file));
-            return line.matches() ? new DiskVersion(number(line, 1), number(line, 2), number(line, 3)) : null;
+            return line.matches()
+                    ? new DiskVersion(number(line, 1), number(line, 2), number(line, 3), number(line, 4))
+                    : null;
         } catch (IOException _) {
             return null;
         }
     }
 
     private static long number(Matcher line, int group) {
-        return Long.parseUnsignedLong(line.group(group), 16);
+        return Long.parseUnsignedLong(Objects.requireNonNullElse(line.group(group), "0"), 16);
     }
 }

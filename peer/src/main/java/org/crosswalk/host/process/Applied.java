@@ -14,6 +14,7 @@ import java.util.SortedSet;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.crosswalk.core.program.Findings;
 import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
@@ -198,6 +199,17 @@ public record Applied(Path folder) {
                             .formatted(folder));
         }
         return known.then(sources, Clocks.latest(folder, before), keepsRows);
+    }
+
+    /** For {@code --keep-rows}: editions that have come from another folder cannot be given other options here. */
+    public void requireBroughtEditionsDropNothing() throws IOException {
+        Editions own = record().editions();
+        Editions brought = new AppliedFile(travellingCopy()).read().editions();
+        if (brought.continues(own) && Findings.of(brought.network()).lastDrop().clock() > own.clock()) {
+            throw new IllegalArgumentException(
+                    "nothing was changed, since this change was made with --drop-rows in the folder that it comes from,"
+                            + " and so would take the rows back here too. To go ahead all the same, run 'crosswalk apply --drop-rows'");
+        }
     }
 
     private boolean isBundle() throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import com.google.common.collect.Maps;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ record AppliedFile(Path path) {
     }
 
     private static final String HEADING = "crosswalk definition, format 1, ";
+    private static final String SUM = "sum ";
 
     /** It reads only the heading. Empty if there is no such file. */
     String version() throws IOException {
@@ -46,17 +48,33 @@ record AppliedFile(Path path) {
     /** A file that is not there has a definition without files. */
     Contents read() throws IOException {
         Properties properties = new Properties();
-        if (Files.exists(path)) {
-            try (BufferedReader in = Files.newBufferedReader(path)) {
-                properties.load(in);
-            }
-        }
+        String text = Files.exists(path) ? Files.readString(path) : "";
+        properties.load(new StringReader(text));
         Map<String, String> entries = Maps.fromProperties(properties);
         Sources last = new Sources(
                 new TreeMap<>(Maps.filterKeys(entries, key -> !EarlierDefinitions.owns(key) && !Editions.owns(key))));
+        if (!text.isEmpty()) {
+            requireWhole(last, entries, text);
+        }
         return new Contents(
                 Editions.read(last, entries),
                 new EarlierDefinitions(Maps.filterKeys(entries, EarlierDefinitions::owns)));
+    }
+
+    /** A record of format 11 or earlier has only the digest of the files in force. */
+    private void requireWhole(Sources last, Map<String, String> entries, String text) throws IOException {
+        List<String> heading = text.lines().limit(2).toList();
+        if (!text.startsWith("#" + HEADING + last.digest())
+                || (heading.getLast().startsWith("#" + SUM)
+                        && !heading.getLast().equals("#" + sum(entries)))) {
+            throw new IOException(
+                    path
+                            + " is damaged. Put a good copy in its place: the network's folder and its peers/ have one each, and so has every bundle");
+        }
+    }
+
+    private static String sum(Map<String, String> entries) {
+        return SUM + new Sources(new TreeMap<>(entries)).digest();
     }
 
     void write(Contents contents) throws IOException {
@@ -66,7 +84,7 @@ record AppliedFile(Path path) {
         all.putAll(contents.past.entries());
         writeShared(path, draft -> {
             try (Writer out = Files.newBufferedWriter(draft)) {
-                all.store(out, HEADING + contents.version());
+                all.store(out, HEADING + contents.version() + "\n" + sum(Maps.fromProperties(all)));
             }
         });
     }

@@ -1,5 +1,7 @@
 package org.crosswalk.model.network;
 
+import org.crosswalk.model.value.Value;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +43,10 @@ public final class Overlap {
     }
 
     private Mapping with(Mapping earlier) {
+        if (Collections.disjoint(tables(mapping), tables(earlier)) && !joinByHeads(earlier)) {
+            List<Expression> never = List.of(new Expression.Literal(new Value.Bool(false)));
+            return new Mapping(mapping.name(), mapping.source(), mapping.target(), variables, body, never, mapping.head());
+        }
         earlier.body().forEach(this::lay);
         earlier.conditions().forEach(condition -> conditions.add(Coverage.translated(condition, meanings)));
         Set<Integer> unsent = new HashSet<>();
@@ -60,6 +66,34 @@ public final class Overlap {
                 body,
                 conditions.stream().distinct().toList(),
                 mapping.head().stream().map(atom -> without(atom, unsent)).toList());
+    }
+
+    private static List<String> tables(Mapping text) {
+        return text.body().stream().map(atom -> atom.table().name()).toList();
+    }
+
+    /** Bodies without a common table meet in the rows that they give. Else each row would be joined with all. Returns whether they do. */
+    private boolean joinByHeads(Mapping earlier) {
+        for (Atom own : mapping.head()) {
+            for (Atom other : earlier.head()) {
+                if (own.table().name().equals(other.table().name())) {
+                    own.terms().stream()
+                            .filter(term -> saysWhichRow(own.table(), term) && isRead(term, mapping))
+                            .forEach(term -> other.terms().stream()
+                                    .filter(same -> same.column() == term.column() && isRead(same, earlier))
+                                    .forEach(same -> meanings.putIfAbsent(same.value().slots().getFirst(), term.value())));
+                }
+            }
+        }
+        return !meanings.isEmpty();
+    }
+
+    private static boolean isRead(Term ofHead, Mapping text) {
+        return ofHead.value() instanceof Variable(int slot) && text.body().stream().anyMatch(atom -> slots(atom).contains(slot));
+    }
+
+    private static boolean saysWhichRow(Table table, Term term) {
+        return table.key().contains(term.column()) || table.uniques().stream().anyMatch(unique -> unique.contains(term.column()));
     }
 
     /** On the first free atom of its table, or else beside the others. */
@@ -110,8 +144,7 @@ public final class Overlap {
                 table,
                 head.terms().stream()
                         .filter(term -> term.value().slots().stream().noneMatch(unsent::contains)
-                                || table.key().contains(term.column())
-                                || table.uniques().stream().anyMatch(unique -> unique.contains(term.column())))
+                                || saysWhichRow(table, term))
                         .toList());
     }
 

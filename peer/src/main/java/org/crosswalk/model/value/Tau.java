@@ -93,6 +93,11 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
         return clock % REPAIR_EVERY == REPAIR_EVERY - 1;
     }
 
+    /** The second half of each millisecond is kept for a restored peer that has yet to meet a neighbour. */
+    public boolean isOfRestoredPeer() {
+        return clock % REPAIR_EVERY >= REPAIR_EVERY / 2 && !isRepair() && !isOld();
+    }
+
     public boolean isEdition() {
         return origin == EDITIONS;
     }

@@ -77,6 +77,7 @@ final class ApplyCommand implements Callable<Integer> {
         }
         if (keepsRows) {
             Removals.requireAllCanStay(change);
+            applied.requireBroughtEditionsDropNothing();
         } else if (!dropsRows) {
             Removals.requireNone(change);
         }

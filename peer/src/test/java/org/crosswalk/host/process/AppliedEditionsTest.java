@@ -1,5 +1,7 @@
 package org.crosswalk.host.process;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,6 +121,36 @@ class AppliedEditionsTest {
     void rowsAreNotKeptForANarrowerFilter() throws IOException {
         network.mapping("south_students_west", "south.student(id: s, name: n), s > 1 -> west.student(id: s, name: n)");
         assertThatThrownBy(() -> Removals.requireAllCanStay(change())).hasMessageContaining("--drop-rows");
+    }
+
+    @Test
+    void aBundleIsStillOneWithAnotherPeersReadToken() throws IOException {
+        Bundle.write(folder, "west", bundle);
+        Files.createDirectory(bundle.resolve("secrets/north"));
+        copy("secrets/north/read-token");
+
+        assertThat(new Issuer(bundle, network.read()).isBundle()).isTrue();
+    }
+
+    @Test
+    void aBundleCannotKeepTheRowsThatItsEditionDrops() throws IOException {
+        Bundle.write(folder, "west", bundle);
+        Files.delete(folder.resolve("mappings/south_students_west.map"));
+        apply(false);
+        copy("peers/.applied");
+
+        assertThatThrownBy(new Applied(bundle)::requireBroughtEditionsDropNothing).hasMessageContaining("made with --drop-rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"keeps rows", "north.student"})
+    void aDamagedRecordIsRefused(String words) throws IOException {
+        Files.delete(folder.resolve("mappings/south_students_west.map"));
+        apply(true);
+        Path record = folder.resolve(".applied");
+        Files.writeString(record, Files.readString(record).replace(words, words.replace('s', 'S')));
+
+        assertThatThrownBy(applied::sources).hasMessageContaining("is damaged");
     }
 
     private void retireSouth() throws IOException {

@@ -1,5 +1,13 @@
 package org.crosswalk.host.process;
 
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.host.rocks.RocksStore;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.crosswalk.host.process.TestNetwork.await;
@@ -127,6 +135,37 @@ class SnapshotsTest {
 
         await("east has all", () -> students("east") == 3);
         assertThat(client("north").status().state()).isEqualTo("ready");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"peer.key", "network.key"})
+    void anEmptyDiskIsNotRecoveredUnderADamagedKey(String name) throws Exception {
+        PrivateFiles.deleteAll(data("north"));
+        Path key = folder.resolve("secrets/north").resolve(name);
+        String digits = Files.readString(key);
+        Files.writeString(key, (digits.startsWith("0") ? "1" : "0") + digits.substring(1));
+
+        assertThatThrownBy(() -> start("north")).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void itsEditsAreLaterThanAllThatTheLostFolderHadSeen() throws Exception {
+        long ahead;
+        try (RocksStore store = RocksStore.open(data("north").resolve("store"))) {
+            Batch batch = new Batch(store);
+            Meta meta = new Meta(batch);
+            ahead = meta.clock += TimeUnit.HOURS.toMicros(1);
+            meta.save(batch);
+            batch.commit();
+            store.sync();
+        }
+        start("north");
+        stop("north");
+        putTheCopyBack();
+
+        start("north");
+
+        assertThat(requireNonNull(peers.get("north")).read(Engine::clock)).isGreaterThanOrEqualTo(ahead);
     }
 
     private boolean hasTwoStudents() throws IOException {
