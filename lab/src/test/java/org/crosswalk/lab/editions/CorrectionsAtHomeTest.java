@@ -1,9 +1,14 @@
 package org.crosswalk.lab.editions;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
+import java.util.Map;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +105,33 @@ class CorrectionsAtHomeTest {
         }
         story.apply(isTheRelayRetired ? "" : OUT, copy("west", "north"));
         assertThat(List.of("north", "west")).map(story::exams).containsExactly("e1 B", "");
+    }
+
+    @Test
+    void soDoAnAcceptedDeleteAndAnAcceptedNull() {
+        Story story = tidiedByTheLaptop().apply(copy("north", "laptop", "n = 'bo'"), copy("laptop", "north"));
+
+        assertThat(story.exams("north")).isEqualTo("e2 NULL");
+        assertThat(story.loseDisk("north").loseDisk("laptop").exams("north")).isEqualTo("e2 NULL");
+    }
+
+    @Test
+    void thoseGoWithTheWayBackToo() {
+        assertThat(tidiedByTheLaptop().apply(copy("north", "laptop")).exams("north"))
+                .isEqualTo("e1 A, e2 A");
+    }
+
+    private static Story tidiedByTheLaptop() {
+        Story story = new Story(OUT)
+                .trust("north", "accept_deletes = ['laptop']")
+                .apply(OUT, copy("north", "laptop"), copy("laptop", "north"))
+                .put("north", "exam", "e1", "A", "ada")
+                .put("north", "exam", "e2", "A", "ada")
+                .delete("laptop", "exam", "e1");
+        Table exam =
+                requireNonNull(story.host("laptop").tables().peer().tables().get("exam"));
+        return story.commit("laptop", new Edit.Update(exam, List.of(new Value.Text("e2")), Map.of(1, Value.NULL)))
+                .settle();
     }
 
     private static Story corrected() {

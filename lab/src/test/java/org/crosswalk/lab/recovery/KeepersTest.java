@@ -1,5 +1,6 @@
 package org.crosswalk.lab.recovery;
 
+import org.crosswalk.lab.sequential.Log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.lab.sim.MemoryStore;

@@ -127,7 +127,8 @@ class TransactionsInRepairsTest {
 
         net.wipe("north");
 
-        assertThat(net.cluster.hosts()).allMatch(host -> host.engine().held(null, 10).isEmpty());
+        assertThat(net.cluster.hosts())
+                .allMatch(host -> host.engine().held(null, 10).isEmpty());
     }
 
     /** The old key and the new one are so far apart that they come in different messages. */

@@ -133,14 +133,14 @@ final class Greetings {
         }
     }
 
-    /** An upgrade has done without a laptop that had made its repair already, with another copy of this disk. */
+    /** An upgrade has done without a laptop that had made its repair already, with another copy of this disk. It may have read this life's hello first. */
     private boolean wasStoodInForTooLate(Link link, Hello hello) {
         return link.isLaptop
                 && !meta.isRecovering
                 && link.life == 0
                 && hello.life() != 0
                 && hello.yourLife() != 0
-                && hello.yourLife() != meta.life;
+                && (hello.yourLife() != meta.life || (hello.deferred() != Hello.RECOVERING && !link.isFormer()));
     }
 
     private void beginLife(Link link, long life, long nowMs) {

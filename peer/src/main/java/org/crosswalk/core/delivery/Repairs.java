@@ -96,7 +96,10 @@ final class Repairs {
             // A later one may send nothing, and is then not sealed until another follows it.
             Tau lastTaken = sealer.lastTakenOf(laptop);
             publishForEach(
-                    unsealed(pages.mark(laptop.peer), Tau.stamp(Long.MAX_VALUE, laptop.peer)).stream().filter(lastTaken::isAtLeast).toList(), anything.toBytes());
+                    unsealed(pages.mark(laptop.peer), Tau.stamp(Long.MAX_VALUE, laptop.peer)).stream()
+                            .filter(lastTaken::isAtLeast)
+                            .toList(),
+                    anything.toBytes());
         }
     }
 

@@ -34,6 +34,7 @@ import org.crosswalk.model.value.Value;
 final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     private final Core core;
     private final Arrival arrival;
+    private final KeptErasures erasures = new KeptErasures();
     /** The statements that each row had before its returns were touched. */
     private final Map<Row, List<Statement>> had = new LinkedHashMap<>();
 
@@ -49,7 +50,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         }
         KeptCorrections watch = new KeptCorrections(core, arrival);
         Firing firing = application.apply(watch);
-        List<Change> changes = new ArrayList<>();
+        List<Change> changes = new ArrayList<>(watch.erasures.toLog(core));
         watch.had.forEach((row, statements) -> watch.restore(row, statements, changes));
         keep(core, changes, arrival, firing);
         return firing;
@@ -134,6 +135,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         if (row.rel.hasRows && !row.rel.isBindings() && !change.body.exists()) {
             had.computeIfAbsent(row, _ -> row.state().inputs());
         }
+        erasures.note(row, change);
         return arrival.serialOf(row, change, tally);
     }
 

@@ -196,6 +196,10 @@ public final class Rel {
         return names.ofCell(atlas.peerName(peer), atlas.numbers.withFirstColumns(id), column, usual);
     }
 
+    public boolean acceptsDeletesOf(Tau stamp) {
+        return stamp.origin() != peer && trust.acceptsDeletesOf(stamp);
+    }
+
     /** Two births can share it, so callers test what they find. */
     public static Value entryOfBirth(Tau birth) {
         return new Value.Int(birth.hash());

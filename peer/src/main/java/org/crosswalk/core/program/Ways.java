@@ -33,9 +33,7 @@ public final class Ways {
 
     /** Whether what a peer has entered has a way through these tables on which it cannot have needed any of these mappings. */
     public boolean leadWithout(Set<String> mappings, int author, List<Integer> route, int home) {
-        return lead(
-                author,
-                route,
+        return leadAlong(route, author,
                 home,
                 (_, between) -> between.stream().anyMatch(Hop::stays)
                         && between.stream()
@@ -45,13 +43,21 @@ public final class Ways {
 
     /** Whether a value that has been in these {@link Places} may have come by mappings that are neither dropped nor narrowed. */
     public boolean stillLead(int author, List<Integer> route, IntPredicate wasIn, int home) {
-        return lead(author, route, home, (table, between) -> {
+        return leadAlong(route, author, home, (table, between) -> {
             List<Hop> carriers = between.stream()
                     .filter(hop -> hop.columns.stream().anyMatch(column -> wasIn.test(Places.of(table, column))))
                     .toList();
-            List<Hop> possible = carriers.isEmpty() ? between : carriers;
-            return possible.stream().anyMatch(hop -> hop.stays() && !narrows(hop, possible));
+            return isAnyUnbroken(carriers.isEmpty() ? between : carriers);
         });
+    }
+
+    /** The same for a delete, which has no route. */
+    public boolean stillLead(int author, int home) {
+        return lead(_ -> true, author, home, (_, between) -> isAnyUnbroken(between));
+    }
+
+    private boolean isAnyUnbroken(List<Hop> between) {
+        return between.stream().anyMatch(hop -> hop.stays() && !narrows(hop, between));
     }
 
     /** Whether it has taken the place of one that the latest drop has dropped. Earlier drops have done their work. */
@@ -64,16 +70,21 @@ public final class Ways {
     }
 
     /** Any table of a later edition may lead there. */
-    private boolean lead(int author, List<Integer> route, int home, BiPredicate<Integer, List<Hop>> isOpen) {
+    private boolean leadAlong(List<Integer> route, int author, int home, BiPredicate<Integer, List<Hop>> isOpen) {
+        return !route.stream().allMatch(atlas::knows) || lead(route::contains, author, home, isOpen);
+    }
+
+    private boolean lead(IntPredicate mayPass, int author, int home, BiPredicate<Integer, List<Hop>> isOpen) {
         Iterable<Integer> reached = Traverser.<Integer>forGraph(table -> {
                     ListMultimap<Integer, Hop> bySource = hops.computeIfAbsent(table, this::hopsTo);
                     return atlas.distrustedBy(table).has(author)
                             ? List.of()
-                            : Iterables.filter(route, from -> isOpen.test(table, bySource.get(from)));
+                            : Iterables.filter(
+                                    bySource.keySet(),
+                                    from -> mayPass.test(from) && isOpen.test(table, bySource.get(from)));
                 })
                 .breadthFirst(home);
-        return !route.stream().allMatch(atlas::knows)
-                || Iterables.any(reached, table -> table != home && atlas.isTableOf(author, table));
+        return Iterables.any(reached, table -> table != home && atlas.isTableOf(author, table));
     }
 
     private ListMultimap<Integer, Hop> hopsTo(int table) {

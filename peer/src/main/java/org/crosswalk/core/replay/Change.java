@@ -107,6 +107,13 @@ public final class Change {
                 .adopted();
     }
 
+    /** Likewise a delete or a NULL, in place of the one that is retracted. */
+    public static Change keptErasure(Row row, Change retraction, Claim erasure) {
+        return new Change(0, List.of(), row.key, retraction.tau, erasure.hashCode() | 1, State.ERASE, erasure, -1)
+                .at(row.rel, OWN_RULES, 0)
+                .adopted();
+    }
+
     /** This peer says a claim for itself, and logs that, for some rounds of an edition. The start and the end are held with these. */
     public static List<Change> briefly(Row item, Claim claim, Tau from, int rounds, Tau starter, Tau ender) {
         int own = claim.hashCode() | 1;
@@ -126,7 +133,7 @@ public final class Change {
                 .toList();
     }
 
-    /** Whether it is one of those. */
+    /** Whether it is one of those, or a kept erasure. */
     public boolean isBrief() {
         return isAdopted && feed == OWN_RULES && !body.is(Claim.KEPT);
     }

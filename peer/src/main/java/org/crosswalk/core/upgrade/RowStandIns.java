@@ -1,5 +1,7 @@
 package org.crosswalk.core.upgrade;
 
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,7 @@ record RowStandIns(Table table, List<Value> key, StoredRow row, Set<Long> heldCl
                     && (isInsert || counts(fact) || mayShow(fact))) {
                 cells.putIfAbsent(
                         fact.column(),
-                        isInsert && shown != null && !isReplaced(fact) ? shown.get(fact.column()) : value(fact));
+                        isInsert && shown != null && !isReplaced(fact, stamp) ? shown.get(fact.column()) : value(fact));
             }
         }
         if (isInsert) {
@@ -68,11 +70,12 @@ record RowStandIns(Table table, List<Value> key, StoredRow row, Set<Long> heldCl
                 : null;
     }
 
+    /** A row that has ended has not followed the later bindings of its placeholders, so one with any is left out. */
     private @Nullable Fact soleInsert() {
         List<Fact> inserts = row.facts().stream()
                 .filter(fact -> fact.column() == OldEntry.EXISTS && fact.kind() == Kind.VALUE)
                 .toList();
-        return inserts.size() == 1 ? inserts.getFirst() : null;
+        return inserts.size() == 1 && Stream.concat(key.stream(), row.facts().stream().map(Fact::value)).noneMatch(Value.Placeholder.class::isInstance) ? inserts.getFirst() : null;
     }
 
     private boolean bringsTheRow(Fact fact) {
@@ -112,8 +115,8 @@ record RowStandIns(Table table, List<Value> key, StoredRow row, Set<Long> heldCl
     }
 
     /** A later value must be news when it comes, or it would not travel on. */
-    private boolean isReplaced(Fact fact) {
-        return (mayShow(fact) && !(fact.value() instanceof Value.Placeholder))
+    private boolean isReplaced(Fact fact, OldStamp insert) {
+        return (mayShow(fact) && requireNonNull(fact.endedBy()).clock() > insert.clock() && !(fact.value() instanceof Value.Placeholder))
                 || row.facts().stream()
                         .anyMatch(other ->
                                 other.column() == fact.column() && other.kind() == Kind.CORRECTION && counts(other));

@@ -1,8 +1,7 @@
 package org.crosswalk.model.network;
 
-import org.crosswalk.model.value.Value;
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.crosswalk.model.value.Call;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Operator;
+import org.crosswalk.model.value.Value;
 
 /** Narrows a mapping to the rows and columns that an earlier one has selected too, by giving it that one's body as well. */
 public final class Overlap {
@@ -45,7 +45,8 @@ public final class Overlap {
     private Mapping with(Mapping earlier) {
         if (Collections.disjoint(tables(mapping), tables(earlier)) && !joinByHeads(earlier)) {
             List<Expression> never = List.of(new Expression.Literal(new Value.Bool(false)));
-            return new Mapping(mapping.name(), mapping.source(), mapping.target(), variables, body, never, mapping.head());
+            return new Mapping(
+                    mapping.name(), mapping.source(), mapping.target(), variables, body, never, mapping.head());
         }
         earlier.body().forEach(this::lay);
         earlier.conditions().forEach(condition -> conditions.add(Coverage.translated(condition, meanings)));
@@ -81,7 +82,8 @@ public final class Overlap {
                             .filter(term -> saysWhichRow(own.table(), term) && isRead(term, mapping))
                             .forEach(term -> other.terms().stream()
                                     .filter(same -> same.column() == term.column() && isRead(same, earlier))
-                                    .forEach(same -> meanings.putIfAbsent(same.value().slots().getFirst(), term.value())));
+                                    .forEach(same -> meanings.putIfAbsent(
+                                            same.value().slots().getFirst(), term.value())));
                 }
             }
         }
@@ -89,11 +91,13 @@ public final class Overlap {
     }
 
     private static boolean isRead(Term ofHead, Mapping text) {
-        return ofHead.value() instanceof Variable(int slot) && text.body().stream().anyMatch(atom -> slots(atom).contains(slot));
+        return ofHead.value() instanceof Variable(int slot)
+                && text.body().stream().anyMatch(atom -> slots(atom).contains(slot));
     }
 
     private static boolean saysWhichRow(Table table, Term term) {
-        return table.key().contains(term.column()) || table.uniques().stream().anyMatch(unique -> unique.contains(term.column()));
+        return table.key().contains(term.column())
+                || table.uniques().stream().anyMatch(unique -> unique.contains(term.column()));
     }
 
     /** On the first free atom of its table, or else beside the others. */
@@ -143,8 +147,8 @@ public final class Overlap {
         return new Atom(
                 table,
                 head.terms().stream()
-                        .filter(term -> term.value().slots().stream().noneMatch(unsent::contains)
-                                || saysWhichRow(table, term))
+                        .filter(term ->
+                                term.value().slots().stream().noneMatch(unsent::contains) || saysWhichRow(table, term))
                         .toList());
     }
 

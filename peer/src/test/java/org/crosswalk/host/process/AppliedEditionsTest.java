@@ -1,7 +1,5 @@
 package org.crosswalk.host.process;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,8 @@ import org.crosswalk.host.definition.Sources;
 import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The line of editions in a folder whose peers have run. North feeds south, and south feeds west. */
 class AppliedEditionsTest {
@@ -139,7 +139,8 @@ class AppliedEditionsTest {
         apply(false);
         copy("peers/.applied");
 
-        assertThatThrownBy(new Applied(bundle)::requireBroughtEditionsDropNothing).hasMessageContaining("made with --drop-rows");
+        assertThatThrownBy(new Applied(bundle)::requireBroughtEditionsDropNothing)
+                .hasMessageContaining("made with --drop-rows");
     }
 
     @ParameterizedTest

@@ -1,13 +1,6 @@
 package org.crosswalk.host.process;
 
-import org.crosswalk.core.boundary.Engine;
-import org.crosswalk.core.storage.Meta;
-import org.crosswalk.core.store.Batch;
-import org.crosswalk.host.rocks.RocksStore;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.crosswalk.host.process.TestNetwork.await;
@@ -21,16 +14,23 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.storage.Meta;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.rocks.RocksStore;
 import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North's data folder is put back from a plain copy. Only south has seen the later state, and east knows no better than the copy. */
 @Timeout(180)

@@ -107,7 +107,7 @@ class SalvageTest {
     }
 
     @Test
-    void aFolderThatWasRecoveringGivesWhatWasEnteredThere() throws Exception {
+    void aFolderThatWasRecoveringGivesWhatWasEnteredThereAndWhatItsBackupHad() throws Exception {
         run(0, "sql", site.net(), "north", "INSERT INTO course VALUES (1, 'L101')");
         site.settle();
         run(0, "sql", site.net(), "south", "INSERT INTO exam (id, grade) VALUES (4711, 8)");
@@ -128,7 +128,8 @@ class SalvageTest {
 
         assertThat(salvage()).contains("was recovering");
         assertThat(folder.resolve("out/exam.csv")).content().contains("4711,,8");
-        assertThat(folder.resolve("out/held/edits.csv")).content().containsPattern("4712.*grade,9");
+        assertThat(folder.resolve("out/exam.csv")).content().containsPattern("4712,.+,9");
+        assertThat(folder.resolve("out/course.csv")).content().contains("L101");
     }
 
     @Test
