@@ -35,7 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The data folders that earlier releases wrote, upgraded in virtual time. {@code make-edits.sh} tells what was entered. */
 class ConversionTest {
@@ -265,7 +264,6 @@ class ConversionTest {
     }
 
     @Test
-    @ExpectedToFail("no old store has the value that a held update replaces, apart from the one that holds it")
     void norDoesTheRowOfAnUpdateThatIsHeldFurtherOn() throws IOException {
         noRowChangesWhenACampusIsRetiredWithItsRows("north");
     }

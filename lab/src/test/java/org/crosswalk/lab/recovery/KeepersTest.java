@@ -1,8 +1,8 @@
 package org.crosswalk.lab.recovery;
 
-import org.crosswalk.lab.sequential.Log;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

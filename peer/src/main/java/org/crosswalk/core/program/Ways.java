@@ -33,7 +33,9 @@ public final class Ways {
 
     /** Whether what a peer has entered has a way through these tables on which it cannot have needed any of these mappings. */
     public boolean leadWithout(Set<String> mappings, int author, List<Integer> route, int home) {
-        return leadAlong(route, author,
+        return leadAlong(
+                route,
+                author,
                 home,
                 (_, between) -> between.stream().anyMatch(Hop::stays)
                         && between.stream()

@@ -1,12 +1,13 @@
 package org.crosswalk.core.upgrade;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.crosswalk.core.picture.RowEdit;
 import org.crosswalk.core.upgrade.StoredRow.Fact;
 import org.crosswalk.core.upgrade.StoredRow.Kind;
@@ -75,7 +76,11 @@ record RowStandIns(Table table, List<Value> key, StoredRow row, Set<Long> heldCl
         List<Fact> inserts = row.facts().stream()
                 .filter(fact -> fact.column() == OldEntry.EXISTS && fact.kind() == Kind.VALUE)
                 .toList();
-        return inserts.size() == 1 && Stream.concat(key.stream(), row.facts().stream().map(Fact::value)).noneMatch(Value.Placeholder.class::isInstance) ? inserts.getFirst() : null;
+        return inserts.size() == 1
+                        && Stream.concat(key.stream(), row.facts().stream().map(Fact::value))
+                                .noneMatch(Value.Placeholder.class::isInstance)
+                ? inserts.getFirst()
+                : null;
     }
 
     private boolean bringsTheRow(Fact fact) {
@@ -116,7 +121,9 @@ record RowStandIns(Table table, List<Value> key, StoredRow row, Set<Long> heldCl
 
     /** A later value must be news when it comes, or it would not travel on. */
     private boolean isReplaced(Fact fact, OldStamp insert) {
-        return (mayShow(fact) && requireNonNull(fact.endedBy()).clock() > insert.clock() && !(fact.value() instanceof Value.Placeholder))
+        return (mayShow(fact)
+                        && requireNonNull(fact.endedBy()).clock() > insert.clock()
+                        && !(fact.value() instanceof Value.Placeholder))
                 || row.facts().stream()
                         .anyMatch(other ->
                                 other.column() == fact.column() && other.kind() == Kind.CORRECTION && counts(other));
