@@ -168,8 +168,9 @@ final class Transition {
         for (Statement statement : life.statements) {
             own = statement.isOwn() ? own.with(statement.births()) : own;
         }
-        Stamps unseen =
-                own.has(named) && !named.equals(life.birth) ? own.only(birth -> !birth.equals(named)) : Stamps.NONE;
+        Stamps unseen = named.isOfRestoredPeer() && own.has(named) && !named.equals(life.birth)
+                ? own.only(birth -> !birth.equals(named))
+                : Stamps.NONE;
         return life.births.only(birth -> !unseen.has(birth));
     }
 
