@@ -1,5 +1,6 @@
 package org.crosswalk.core.edit;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,9 @@ final class Draft {
 
     /** The references that only follow their parent to another id, while its name stays. */
     final BitSet respelled = new BitSet();
+
+    /** The references that a cascade has changed, and no edit. Their parent is the row that it was. */
+    final BitSet cascaded = new BitSet();
 
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** How the children that its delete has acted on had spelled it. */
@@ -76,6 +80,19 @@ final class Draft {
     /** Whether it was there before, and has been given another key. */
     boolean isMoved() {
         return base != null && hasTyped(rel.key) && !key().equals(base.at(rel.key));
+    }
+
+    /** Whether it is another peer's row, and has a new key only because its parents have. It then keeps its author. */
+    boolean followsParents() {
+        return base != null
+                && base.own() == null
+                && isMoved()
+                && Arrays.stream(rel.key).allMatch(column -> !typed.get(column) || cascaded.get(column));
+    }
+
+    /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */
+    boolean isTakenOver() {
+        return base != null && base.own() == null && isMoved() && !followsParents();
     }
 
     /** Whether it is one with others by its name, and has been given another. */

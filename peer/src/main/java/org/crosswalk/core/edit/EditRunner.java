@@ -242,7 +242,7 @@ public final class EditRunner {
                 () -> rel.table.describe(rel.table.key(), pick(values, rel.key)) + " already exists");
     }
 
-    private void update(Draft draft, Map<Integer, Value> cells) {
+    private void update(Draft draft, Map<Integer, Value> cells, int... cascaded) {
         Value[] values = draft.values.clone();
         cells.forEach((column, typed) -> {
             Value value = resolve(draft.rel, column, typed);
@@ -262,9 +262,11 @@ public final class EditRunner {
             } else {
                 draft.typed.set(column);
                 draft.respelled.clear(column);
+                draft.cascaded.clear(column);
                 draft.spelled[column] = value;
             }
         });
+        Arrays.stream(cascaded).forEach(draft.cascaded::set);
         permission.toUpdate(draft.rel, draft.values, values, cells.keySet());
         requireFree(draft.rel, values, draft);
         if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
@@ -347,7 +349,13 @@ public final class EditRunner {
                         && parent.rel.naming() != null
                         && reference.parent().access().isKey()
                         && (!child.typed.get(columns[0]) || child.respelled.get(columns[0]));
-                update(child, declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)));
+                int[] unedited = Arrays.stream(columns)
+                        .filter(column -> !child.typed.get(column) || child.cascaded.get(column))
+                        .toArray();
+                update(
+                        child,
+                        declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)),
+                        action == Table.Action.CASCADE && !parent.isTakenOver() ? unedited : new int[0]);
                 child.respelled.set(columns[0], isSameChoice);
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
             }

@@ -235,7 +235,7 @@ public final class Editor implements VisibleRows {
             if (change.body.cell(c) instanceof Cell typed
                     && typed.kind() == Cell.Kind.ENTERED
                     && (row == null
-                            ? wasThere(change)
+                            ? wasThere(change) && !hasFollowedItsParent(change)
                             : isElsewhere(change, row, logged)
                                     || row.cells().get(c).stream()
                                             .anyMatch(cell -> isRival(cell, typed, change.tau.txn())))) {
@@ -260,6 +260,11 @@ public final class Editor implements VisibleRows {
                 && IntStream.range(0, typed.size())
                         .anyMatch(i -> typed.get(i).isReal() && !row.values()[row.rel().key[i]].isReal())
                 && logged.changes().stream().anyMatch(other -> other.edit < change.edit && other.rel.naming() != null);
+    }
+
+    private boolean hasFollowedItsParent(Change change) {
+        return rows.get(change.rel, change.row).state().lives(change.rel).stream()
+                .anyMatch(life -> life.births().has(change.body.birth()) && life.editsKeyOf(change.rel));
     }
 
     /** An edit of a row whose end is held shows, although mappings no longer see that row. */

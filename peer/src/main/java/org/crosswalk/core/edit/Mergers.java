@@ -7,8 +7,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
@@ -18,7 +20,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.model.value.Value;
 
-/** Finds the rows that show, and that a transaction makes one with its own: by a name that it gives, or by the names of their parents. */
+/** Finds the rows that show, and that a transaction makes one with its own: by a name that it gives, or by the names of their parents. Only the names at its end count. */
 final class Mergers {
     private record Id(Rel table, Value value) {}
 
@@ -31,6 +33,9 @@ final class Mergers {
     /** Those that were there before, by the index of their names and their new name. */
     private final ListMultimap<Object, Image> renamed = ArrayListMultimap.create();
 
+    /** The rows that it deletes, and those that it leaves without the name that they show. */
+    private final Set<Id> deleted = new HashSet<>(), outdated = new HashSet<>();
+
     /** For an id: itself, and those that it becomes one with. */
     private final Map<Id, List<Value>> alike = new HashMap<>();
 
@@ -38,7 +43,14 @@ final class Mergers {
         this.plan = plan;
         this.shown = shown;
         for (Draft draft : drafts) {
-            if (!draft.isDeleted && draft.rel.naming() != null && draft.hasTyped(draft.rel.naming())) {
+            if (draft.rel.naming() instanceof int[] naming
+                    && draft.base != null
+                    && (draft.isDeleted || !draft.base.at(naming).equals(EditRunner.pick(draft.values, naming)))) {
+                outdated.add(new Id(draft.rel, draft.base.values()[draft.rel.key[0]]));
+            }
+            if (draft.isDeleted && draft.rel.naming() != null) {
+                deleted.add(new Id(draft.rel, draft.key().getFirst()));
+            } else if (draft.rel.naming() != null && draft.hasTyped(draft.rel.naming())) {
                 named.put(new Id(draft.rel, draft.key().getFirst()), draft);
                 if (draft.base != null) {
                     renamed.put(
@@ -93,13 +105,15 @@ final class Mergers {
         return valuesLike(access, row).stream()
                 .flatMap(values -> Stream.concat(
                         shown.find(access, values).stream()
-                                .filter(found -> found.at(access.columns()).equals(values)),
+                                .filter(found -> found.at(access.columns()).equals(values))
+                                .filter(found ->
+                                        !outdated.contains(new Id(found.rel(), found.values()[found.rel().key[0]]))),
                         renamed.get(List.of(access, values)).stream()));
     }
 
     private List<Value> idsLike(Id id) {
         // It is entered at once, since a row may be named by itself.
-        if (alike.putIfAbsent(id, List.of(id.value)) == null && id.table.naming() != null) {
+        if (alike.putIfAbsent(id, List.of(id.value)) == null && id.table.naming() != null && !deleted.contains(id)) {
             Value[] row = named.get(id) instanceof Draft draft
                     ? draft.values
                     : shown.row(id.table, List.of(id.value)) instanceof Image other ? other.values() : null;

@@ -3,7 +3,9 @@ package org.crosswalk.core.edit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
@@ -76,13 +78,15 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.base != null && (draft.isDeleted || draft.isMoved())) {
+        if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.followsParents()))) {
             delete(draft, draft.base);
         }
         if (!draft.isDeleted) {
             draft.requireValues();
             fill(draft);
-            if (draft.base == null || draft.isMoved()) {
+            if (draft.base != null && draft.followsParents()) {
+                follow(draft, draft.base, met);
+            } else if (draft.base == null || draft.isMoved()) {
                 insert(
                         draft,
                         met.isEmpty() && draft.rel.naming() == null ? deletion.hiddenRow(draft.rel, draft.key()) : met);
@@ -154,6 +158,17 @@ final class OwnEvents {
         }
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
+        }
+    }
+
+    private void follow(Draft draft, Image base, List<Image> met) {
+        Map<Integer, Value> key = Arrays.stream(draft.rel.key)
+                .filter(draft.typed::get)
+                .boxed()
+                .collect(Collectors.toMap(c -> c, c -> draft.spelled[c]));
+        base.parts().forEach(part -> add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, key, stamp)));
+        if (draft.hasTypedAValue()) {
+            update(draft, base, met);
         }
     }
 

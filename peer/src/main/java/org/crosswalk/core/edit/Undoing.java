@@ -2,11 +2,15 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
@@ -72,8 +76,13 @@ public final class Undoing {
                 logged.stream().noneMatch(change -> change.kind == State.UNDO),
                 () -> undo.transaction() + " is an undo itself; make the edit again instead");
 
+        // All events of one edit go together. A new key has two.
+        Set<Integer> chosen = logged.stream()
+                .filter(this::isChosen)
+                .map(change -> change.edit)
+                .collect(Collectors.toSet());
         List<Change> taken = logged.stream()
-                .filter(change -> isChosen(change) && !isUndone(item(change), target))
+                .filter(change -> chosen.contains(change.edit) && !isUndone(item(change), target))
                 .toList();
         require(
                 !taken.isEmpty(),
@@ -83,13 +92,7 @@ public final class Undoing {
         taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
-            changes.add(Change.own(
-                    change.rel,
-                    change.row,
-                    stamp,
-                    State.UNDO,
-                    new Claim(Tau.NONE, null, List.of(), target, 0, 0, Tau.NONE, new Cell[0]),
-                    change.edit));
+            changes.add(undoIn(change, change.row, stamp));
             for (Mark mark : change.kind == State.EDIT ? restored(change) : List.<Mark>of()) {
                 if (change.body.cell(mark.column()) != null
                         && !item(change).state().marks().contains(mark)) {
@@ -103,7 +106,42 @@ public final class Undoing {
                 }
             }
         }
+        Set<Integer> edits = new HashSet<>();
+        taken.stream()
+                .filter(change -> !Following.leftBy(change).isEmpty() && edits.add(change.edit))
+                .forEach(change -> followBack(change, stamp, changes));
         return List.copyOf(changes);
+    }
+
+    private Change undoIn(Change change, List<Value> key, Tau stamp) {
+        return Change.own(
+                change.rel,
+                key,
+                stamp,
+                State.UNDO,
+                new Claim(Tau.NONE, null, List.of(), target, 0, 0, Tau.NONE, new Cell[0]),
+                change.edit);
+    }
+
+    /** The source of a row that has followed its parent may give it under the new key by now, until it hears of the undo. */
+    private void followBack(Change change, Tau stamp, Set<Change> changes) {
+        for (Image row : presentRows(change)) {
+            for (Image.Piece part : row.parts()) {
+                changes.add(undoIn(change, part.key(), stamp));
+                changes.add(Change.own(
+                        change.rel,
+                        part.key(),
+                        stamp,
+                        State.EDIT,
+                        Following.edit(row, part, Following.leftBy(change), stamp),
+                        change.edit));
+            }
+        }
+    }
+
+    /** What an edited row has become under other keys. */
+    private List<Image> presentRows(Change change) {
+        return shown.heirs(change.rel, change.row, change.body.birth());
     }
 
     /** The own values from before an update. An inserted one that names a copy comes back as an update, so that the copy knows it has moved. */
@@ -145,13 +183,21 @@ public final class Undoing {
         }
         Rel rel = plan.rel(undo.table().name());
         return !change.rel.isBindings()
-                ? change.rel == rel && resolved(change.row).equals(resolved(undo.key()))
+                ? change.rel == rel && isOfNamedRow(change)
                 : shown.row(rel, undo.key()) instanceof Image row
                         && row.parts().stream()
                                 .anyMatch(part -> part.key().stream()
                                         .map(shown.binding::local)
                                         .toList()
                                         .equals(change.row));
+    }
+
+    /** The key means the row that shows under it, whichever key that had at the time. */
+    private boolean isOfNamedRow(Change change) {
+        List<Value> key = resolved(undo.key());
+        List<Image> heirs = presentRows(change);
+        return heirs.stream().anyMatch(row -> row.at(change.rel.key).equals(key))
+                || (resolved(change.row).equals(key) && (heirs.isEmpty() || shown.row(change.rel, key) == null));
     }
 
     private static boolean isUndone(Row row, Tau txn) {
@@ -164,14 +210,18 @@ public final class Undoing {
         Life life = change.body.is(Claim.STAYS_HERE)
                 ? null
                 : item(change).stateAt(target.previous()).live(change.rel);
-        for (Statement statement : life == null ? List.<Statement>of() : life.statements()) {
-            if (change.kind == State.ERASE) {
-                requireNotErasable(statement.claim().support());
+        if (life == null) {
+            return;
+        }
+        for (Claim claim : Iterables.concat(Lists.transform(life.statements(), Statement::claim), life.patches())) {
+            if (change.kind == State.ERASE && claim.exists()) {
+                requireNotErasable(claim.support());
             }
-            for (int c = 0; change.kind == State.EDIT && c < change.rel.width; c++) {
-                if (change.body.cell(c) instanceof Cell typed
-                        && typed.kind() == Cell.Kind.NULL
-                        && statement.claim().cell(c) instanceof Cell theirs) {
+            for (int c = 0; c < change.rel.width; c++) {
+                boolean clears = change.kind == State.EDIT
+                        && change.body.cell(c) instanceof Cell typed
+                        && typed.kind() == Cell.Kind.NULL;
+                if (clears && claim.cell(c) instanceof Cell theirs) {
                     requireNotErasable(theirs);
                 }
             }
@@ -243,11 +293,11 @@ public final class Undoing {
         }
     }
 
-    /** The peer that entered this value must not accept that this peer deletes it. */
+    /** The peer that entered this value must not accept that this peer deletes it. Its NULL may hide a value. */
     private void requireNotErasable(Cell cell) {
         int origin = cell.author().origin();
         require(
-                cell.kind() == Cell.Kind.NULL
+                (cell.kind() == Cell.Kind.NULL && cell.isInsert())
                         || cell.route()
                                 .tables()
                                 .noneMatch(table -> plan.atlas.acceptsDeletes(table, origin, plan.self)),

@@ -86,6 +86,17 @@ public final class Binding {
         return world.endQuestion(localAt(value, Life.NOW));
     }
 
+    /** Whether a code has got another id in this transaction. */
+    boolean isChosenIn(Value code, Tau txn) {
+        return isChosenIn(decided(code, ID), txn);
+    }
+
+    static boolean isChosenIn(@Nullable Cell entries, Tau txn) {
+        return entries != null
+                && entries.next() instanceof Cell former
+                && former.age().equals(txn);
+    }
+
     /** The id of a row that left at this time. */
     Value localAt(Value value, Tau left) {
         Value id = Unknown.usual(value);

@@ -46,7 +46,9 @@ public record Cell(
     public enum Verb {
         INSERT,
         UPDATE,
-        CORRECTION
+        CORRECTION,
+        /** A correction of a reference that only follows its parent to a new key. */
+        CASCADE
     }
 
     /** In a change: the cell is no longer given. */
@@ -83,7 +85,7 @@ public record Cell(
     }
 
     public boolean isCorrection() {
-        return verb == Verb.CORRECTION;
+        return verb == Verb.CORRECTION || verb == Verb.CASCADE;
     }
 
     /** Whether both are one edit's value that has come the same way. */

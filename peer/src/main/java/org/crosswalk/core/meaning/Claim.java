@@ -52,6 +52,8 @@ public record Claim(
     static final int MENTION = 32;
     /** It is a {@link Deduction}. */
     static final int DEDUCED = 64;
+    /** A derived row gives it under its {@link CorrectedKey}. Its first home is where that row is stored. */
+    static final int REKEYED = 128;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
@@ -173,6 +175,11 @@ public record Claim(
                         0,
                         Tau.NONE,
                         NOTHING.cells);
+    }
+
+    /** The body of this support's end, if its row goes on under another key. */
+    Claim movedAway() {
+        return new Claim(Tau.NONE, ended(false).support, List.of(), Tau.NONE, 0, MOVED, Tau.NONE, NOTHING.cells);
     }
 
     /** The cells that differ, and the support if that does. Both have one birth, and both or neither exist. */

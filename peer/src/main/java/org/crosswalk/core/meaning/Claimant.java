@@ -42,6 +42,10 @@ final class Claimant {
             }
             return;
         }
+        boolean onlyNames = NamedParent.isCovered(speaker, tables, target, match);
+        if (onlyNames && (!target.gathers || ghost != null || speaker.isErasing)) {
+            return;
+        }
         List<Image.Witness> speaking = new ArrayList<>(1);
         for (int pass = 0; pass < 2; pass++) {
             for (Image.Witness witness : match.rows()[target.anchor].witnesses()) {
@@ -57,7 +61,12 @@ final class Claimant {
                 }
                 if (speaks) {
                     speaking.add(witness);
-                    new Claimant(new Derivation(speaker, tables, target, match, witness, ghost)).send();
+                    Claimant claimant = new Claimant(new Derivation(speaker, tables, target, match, witness, ghost));
+                    if (onlyNames) {
+                        claimant.askForParent();
+                    } else {
+                        claimant.send();
+                    }
                 }
             }
         }
@@ -77,6 +86,22 @@ final class Claimant {
             } else {
                 sendValues(to);
             }
+        }
+    }
+
+    private void askForParent() {
+        if (!Derivation.hasBeenThere(target, witness)
+                && !witness.claim().support().taint().meets(target.distrusted)
+                && target.rule.targets.stream()
+                        .noneMatch(child -> !child.gathers && Derivation.hasBeenThere(child, witness))) {
+            speaker.give(new Given(
+                    target.peer,
+                    target.id,
+                    translation.terms().key(),
+                    translation.terms().subject(),
+                    0,
+                    0,
+                    NamedParent.requestBy(derivation.birth())));
         }
     }
 

@@ -180,6 +180,10 @@ public final class Concern {
         Table table = target.atom.table();
         return Arrays.asList(
                 target.wholes,
+                target.covers.stream()
+                        .map(cover -> List.of(
+                                cover.rule().changed, cover.rule().version.until(), cover.unread()))
+                        .toList(),
                 target.distrusted,
                 target.isCounted,
                 target.circularGuards,

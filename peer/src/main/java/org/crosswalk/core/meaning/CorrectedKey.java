@@ -1,62 +1,129 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** Shows an own row under the key that a correction has given it. */
+/**
+ * Shows a row under the key that somebody other than its author has given it: by a correction that has come back, or by a cascade here. The row stays
+ * stored under the key that it came with, where its author's edits go on reaching it, and supports one under the new key.
+ *
+ * <p>A correction of a key column is {@link Cell.Kind#ENTERED} if it differs from the stored key, and {@link Cell.Kind#REPLACED} if the row has that key
+ * already. The second kind moves nothing, but goes on to the row's origin, which may have the key only because of it.
+ */
 final class CorrectedKey {
-    private final Speaker speaker;
-    private final Plan plan;
-    private final Rel rel;
-    private final List<Value> key;
+    private CorrectedKey() {}
 
-    CorrectedKey(Speaker speaker) {
-        this.speaker = speaker;
-        plan = speaker.plan;
-        rel = speaker.rel;
-        key = speaker.key;
-    }
-
-    /** The row stays stored under the key that it was given, and supports one under the corrected key with all its values. */
-    void speak(Life life) {
-        Image row = Merge.of(rel, key, life);
-        Claim own = life.statements.stream()
-                .filter(Statement::isOwn)
-                .findFirst()
-                .orElseThrow()
-                .claim();
-        Cell[] cells = new Cell[rel.width];
-        List<Value> corrected = new ArrayList<>(key);
-        for (int c = 0; c < cells.length; c++) {
-            if (rel.keyPlace[c] < 0) {
-                cells[c] = Cell.chain(row.cells().get(c));
-            } else if (Merge.cell(rel, row.parts(), List.of(), c).stream()
-                            .filter(cell -> rel.trust.beatsInsert(cell, own.support()))
-                            .findFirst()
-                            .orElse(null)
-                    instanceof Cell cell) {
-                cells[c] = cell;
-                corrected.set(rel.keyPlace[c], cell.value());
+    /** Whether these edits take a row with these supports away from its stored key. */
+    static boolean moves(Rel rel, List<Statement> supports, Life edits) {
+        for (int column : rel.key) {
+            if (correction(rel, column, supports, edits) != null) {
+                return true;
             }
         }
-        Claim claim = new Claim(
-                life.birth,
-                own.support(),
-                List.of(new Home(rel.id, life.birth, key, true)),
-                own.latest(),
-                0,
-                0,
-                Tau.NONE,
-                cells);
-        speaker.give(new Given(
-                plan.self,
-                Plan.SCOUT,
-                List.copyOf(corrected),
-                List.of(new Value.Int(rel.index), Value.NULL),
-                0,
-                speaker.source(life.birth.hash()),
-                claim));
+        return false;
+    }
+
+    /** The strongest that is later than whatever has put the row under its stored key, unless it leaves the row there. */
+    private static @Nullable Cell correction(Rel rel, int column, List<Statement> supports, Life edits) {
+        return supports.isEmpty()
+                ? null
+                : corrections(edits, column)
+                        .filter(cell -> supports.stream()
+                                .map(support -> support.claim().support())
+                                .allMatch(placed -> rel.trust.beatsInsert(asEntered(cell), placed)
+                                        && cell.age().isAfter(placed.needs().last())))
+                        .min(Comparator.comparing(CorrectedKey::asEntered, rel.trust::compareStrength))
+                        .filter(cell -> cell.kind() == Cell.Kind.ENTERED)
+                        .orElse(null);
+    }
+
+    private static Stream<Cell> corrections(Life life, int column) {
+        return Stream.concat(
+                life.patches.stream()
+                        .filter(patch -> !patch.is(Claim.LATE))
+                        .map(patch -> patch.cell(column))
+                        .filter(Objects::nonNull),
+                life.marks.stream().filter(mark -> mark.column() == column).map(Mark::cell));
+    }
+
+    private static Cell asEntered(Cell cell) {
+        return cell.with(cell.value(), Cell.Kind.ENTERED);
+    }
+
+    /** A key column of a row. Once its source has followed a correction, the row has that key by itself, but it is still the correction's. */
+    static Cell cell(Rel rel, List<Image.Piece> parts, Image.Witness first, int column) {
+        Cell latest = first.claim().cell(column) instanceof Cell corrected
+                ? corrected
+                : first.claim().support().with(first.part().key().get(rel.keyPlace[column]), Cell.Kind.ENTERED);
+        for (int p = 0;
+                rel.canBeRekeyed() && p < parts.size() && !first.statement().isOwn();
+                p++) {
+            Life life = parts.get(p).life();
+            for (Cell cell : life.marks.isEmpty() && life.patches.isEmpty()
+                    ? List.<Cell>of()
+                    : corrections(life, column).toList()) {
+                latest = cell.value().equals(latest.value())
+                                && (cell.age().isAfter(latest.age())
+                                        || (cell.age().equals(latest.age()) && latest.route().isCopy))
+                        ? asEntered(cell)
+                        : latest;
+            }
+        }
+        return latest;
+    }
+
+    /** Its edits follow by {@link Succession}. */
+    static void speak(Speaker speaker, Life life) {
+        Rel rel = speaker.rel;
+        Image row = Merge.of(rel, speaker.key, life);
+        for (Statement statement : row.own() != null
+                ? life.statements.stream().filter(Statement::isOwn).limit(1).toList()
+                : life.statements) {
+            Claim stored = statement.claim();
+            Cell[] cells = new Cell[rel.width];
+            Cell support = stored.support();
+            List<Value> key = new ArrayList<>(speaker.key);
+            for (int c = 0; c < cells.length; c++) {
+                if (rel.keyPlace[c] < 0) {
+                    cells[c] = statement.isOwn() ? Cell.chain(row.cells().get(c)) : stored.cell(c);
+                } else if (correction(rel, c, life.statements, life) instanceof Cell cell) {
+                    cells[c] = cell;
+                    key.set(rel.keyPlace[c], cell.value());
+                    support = statement.isOwn() ? support : support.needing(cell.needs());
+                }
+            }
+            List<Home> homes = new ArrayList<>(stored.homes());
+            if (!stored.is(Claim.REKEYED)) {
+                homes.addFirst(new Home(rel.id, life.birth, speaker.key, true));
+            }
+            int flags = statement.isOwn() ? 0 : stored.flags() | Claim.MOVED | Claim.REKEYED;
+            speaker.give(new Given(
+                    speaker.plan.self,
+                    Plan.SCOUT,
+                    List.copyOf(key),
+                    List.of(new Value.Int(rel.index), Value.NULL),
+                    0,
+                    speaker.source(life.birth.hash()
+                            + (statement.isOwn()
+                                    ? 0
+                                    : Derivation.mix(
+                                            stored.birth().hash(),
+                                            stored.route().hashCode()))),
+                    new Claim(
+                            life.birth,
+                            support,
+                            List.copyOf(homes),
+                            stored.latest(),
+                            stored.depth(),
+                            flags,
+                            Tau.NONE,
+                            cells)));
+        }
     }
 }

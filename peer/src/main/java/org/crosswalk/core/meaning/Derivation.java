@@ -77,7 +77,7 @@ record Derivation(
             case UPDATE ->
                 new Tables(speaker.plan, tables.world, true)
                         .row(rel, witness.part().key());
-            case CORRECTION -> null;
+            case CORRECTION, CASCADE -> null;
         };
     }
 
@@ -93,8 +93,7 @@ record Derivation(
     }
 
     Home homeHere(int atom, Image.Piece part) {
-        boolean isOwn = atom == target.anchor && witness.statement().isOwn();
-        List<Value> key = isOwn ? witness.storedKey() : part.key();
+        List<Value> key = atom == target.anchor ? witness.storedKey() : part.key();
         boolean isOpen = true;
         for (int i = 0; i < key.size(); i++) {
             isOpen &= !key.get(i).isReal()
@@ -106,7 +105,9 @@ record Derivation(
                 part.life().birth,
                 isOpen ? key : speaker.plan.seal.close(key),
                 true,
-                isOwn && row(atom).rel().canMove);
+                atom == target.anchor
+                        && witness.claim().latest().isSome()
+                        && row(atom).rel().canMove);
     }
 
     static long mix(long hash, long more) {

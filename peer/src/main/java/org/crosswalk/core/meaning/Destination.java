@@ -61,7 +61,11 @@ final class Destination {
         } else {
             kind = comesBack(keepsHomesKey) ? Kind.RETURN : Kind.SUPPORT;
         }
-        if (kind == Kind.RETURN && ghost == null && !hasHomesKey && (home == null || differsBeyondIds(home, key))) {
+        if (kind == Kind.RETURN
+                && ghost == null
+                && !hasHomesKey
+                && (home == null || differsBeyondIds(home, key))
+                && !hasBeenMovedAtHome()) {
             speaker.stop(rule);
         }
         return kind == Kind.SUPPORT
@@ -74,12 +78,37 @@ final class Destination {
         return kind;
     }
 
-    private boolean movesHome() {
+    /** Whether a correction has given it its key, and its home can follow that. */
+    boolean movesHome() {
         return home != null
                 && home.canMove()
                 && !target.gathers
                 && Derivation.hasBeenThere(target, witness)
-                && target.identity.stream().anyMatch(this::isCorrectedKey);
+                && target.identity.stream().anyMatch(this::isCorrectedKey)
+                && target.identity.stream().noneMatch(this::isMerger);
+    }
+
+    /** Whether a parent has been given the name of another. Its child may then become one with that one's, and could not keep its home moved. */
+    private boolean isMerger(int column) {
+        return target.formulas[column].operands().stream()
+                .filter(spot -> spot.atom() != target.anchor)
+                .map(derivation::read)
+                .anyMatch(name -> name.getFirst().verb() == Cell.Verb.UPDATE
+                        && name.stream()
+                                .anyMatch(other -> other.value()
+                                                .equals(name.getFirst().value())
+                                        && other.age().isBefore(name.getFirst().age())
+                                        && other.author().origin()
+                                                != name.getFirst().author().origin()));
+    }
+
+    /** Its home is then stored under another key than it shows. */
+    private boolean hasBeenMovedAtHome() {
+        return home != null
+                && home.canMove()
+                && target.identity.stream()
+                        .map(translation::identity)
+                        .anyMatch(key -> key.isEcho() && key.cell().isCorrection());
     }
 
     /** A row comes back if it has been there, or if its name has. It is a new row if an update has given it another key. */
@@ -128,11 +157,17 @@ final class Destination {
     }
 
     /** An invented id follows its row's renames. So only a new reference gives a child another key there. */
-    private boolean isOnlyRenamed(Target.Formula reference) {
+    boolean isOnlyRenamed(Target.Formula reference) {
         return rule.isInvented(reference.term())
                 && reference.reads().stream()
                         .allMatch(spot -> spot.atom() != target.anchor
-                                || derivation.read(spot).getFirst().isInsert());
+                                || !choosesAnew(derivation.read(spot).getFirst(), reference));
+    }
+
+    private static boolean choosesAnew(Cell cell, Target.Formula reference) {
+        return !cell.isInsert()
+                && cell.verb() != Cell.Verb.CASCADE
+                && !cell.route().visited(reference.place(), false);
     }
 
     /** A child that was only joined with a parent did not read its key there. */

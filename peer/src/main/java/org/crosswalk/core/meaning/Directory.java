@@ -1,14 +1,9 @@
 package org.crosswalk.core.meaning;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -20,6 +15,7 @@ final class Directory {
     private final Plan plan;
     private final World world;
     private final Rel rel;
+    private final Names names;
     /** The rows before any two are merged by a binding. */
     private final Tables unbound;
 
@@ -30,6 +26,7 @@ final class Directory {
         plan = speaker.plan;
         world = speaker.tables.world;
         rel = speaker.rel;
+        names = new Names(speaker.tables, rel);
         this.unbound = unbound;
     }
 
@@ -37,7 +34,11 @@ final class Directory {
         Value spelled = speaker.key.getFirst();
         if (rel.naming != null && Unknown.canBeBound(spelled)) {
             State state = world.sibling(rel, speaker.key);
-            findHolder(Unknown.CODE.is(spelled) ? lookUpOrCreate(spelled, state) : spelled, state);
+            Value id = Unknown.CODE.is(spelled) ? lookUpOrCreate(spelled, state) : spelled;
+            // For a round after a choice, the row still shows under the code's former id.
+            if (id.equals(unbound.binding.local(spelled))) {
+                findHolder(id, state);
+            }
         }
         if (plan.owners.contains(rel) && Unknown.canBeBound(spelled)) {
             reportLostFills(row);
@@ -66,51 +67,16 @@ final class Directory {
         return null;
     }
 
-    private boolean isClaimed(State state) {
-        return state.name() != null || state.lives(rel).stream().anyMatch(life -> life.isLive() || life.isHidden);
-    }
-
-    /** The UNIQUE values that its claims give, or null. */
-    private @Nullable List<Value> claimedName(State state) {
-        Life life = state.lives(rel).stream()
-                .filter(one -> one.isLive() || one.isHidden)
-                .findFirst()
-                .orElse(null);
-        Claim claim = life != null ? life.statements.getFirst().claim() : state.name();
-        return claim == null || Arrays.stream(rel.byName().columns()).anyMatch(column -> claim.cell(column) == null)
-                ? null
-                : Arrays.stream(rel.byName().columns())
-                        .mapToObj(column -> speaker.tables.binding.resolve(
-                                requireNonNull(claim.cell(column)).value()))
-                        .toList();
-    }
-
-    private List<Value> nameOf(Image row) {
-        return row.at(rel.byName().columns()).stream()
-                .map(speaker.tables.binding::resolve)
-                .toList();
-    }
-
-    /** The UNIQUE values that an id's row has, or last had; or null. */
-    private @Nullable List<Value> lastName(Tables tables, Value id) {
-        if (tables.row(rel, List.of(id)) instanceof Image row) {
-            return nameOf(row);
-        }
-        List<Image.Piece> ghosts = tables.ghosts(rel, List.of(id));
-        return ghosts.isEmpty() ? null : nameOf(tables.ghost(rel, ghosts.getFirst()));
-    }
-
     /** A code keeps its id while it is claimed. So a corrected code keeps its row, and the old code then starts another. */
     private Value lookUpOrCreate(Value code, State state) {
         Cell latest = remembered(speaker.lastRound, Binding.ID);
-        boolean isDecided = latest != null
-                && latest.next() instanceof Cell former
-                && former.age().equals(speaker.txn);
+        boolean isDecided = Binding.isChosenIn(latest, speaker.txn);
         Cell entries = isDecided ? latest : remembered(Binding.ID);
         Value id = entries == null ? Unknown.usual(code) : entries.value();
         State earlier = world.before(speaker.txn).sibling(rel, speaker.key);
-        if (!isDecided && isClaimed(state) && (!isClaimed(earlier) || hasMovedAway(earlier.live(rel)))) {
-            Value chosen = choose(code, id, state, earlier);
+        IdChoice choice = new IdChoice(speaker.tables, unbound, rel, code, speaker.txn);
+        if (!isDecided && choice.isDue(state, earlier)) {
+            Value chosen = choice.choose(id, state, earlier);
             if (!chosen.equals(id)) {
                 entries = Cell.bare(chosen, Tau.NONE, Route.EMPTY)
                         .before(Cell.bare(id, speaker.txn, Route.EMPTY)
@@ -127,79 +93,10 @@ final class Directory {
         return id;
     }
 
-    /** Whether this row has gone on under another code in this transaction. */
-    private boolean hasMovedAway(@Nullable Life life) {
-        return life != null
-                && withBirth(life.birth)
-                        .anyMatch(next -> next.life().since.equals(speaker.txn)
-                                && next.life().isMoved()
-                                && new Succession(world, rel).predecessor(next, speaker.txn)
-                                        instanceof Image.Piece earlier
-                                && earlier.key().equals(speaker.key));
-    }
-
-    private Stream<Image.Piece> withBirth(Tau birth) {
-        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
-                .flatMap(key -> world.state(rel, key).live(rel) instanceof Life life && life.birth.equals(birth)
-                        ? Stream.of(new Image.Piece(key, life))
-                        : Stream.empty())
-                .toList()
-                .stream();
-    }
-
-    /** The id of the row that was there before and has this name now, or that has moved here; else a free one. */
-    private Value choose(Value code, Value last, State state, State earlierState) {
-        Tables before = new Tables(plan, world.before(speaker.txn), true);
-        List<Value> name = claimedName(state);
-        Value chosen = null;
-        for (List<Value> key : name == null ? List.<List<Value>>of() : speaker.tables.keys(rel.byName(), name)) {
-            List<Life> lives = key.equals(speaker.key) || !Unknown.CODE.is(key.getFirst())
-                    ? List.of()
-                    : world.state(rel, key).lives(rel);
-            if (!lives.isEmpty()
-                    && nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
-                            .equals(name)) {
-                Value id = before.binding.localAt(key.getFirst(), lives.getFirst().left);
-                boolean isCurrent =
-                        lives.getFirst().left.isAtLeast(speaker.txn) || Objects.equals(name, lastName(before, id));
-                chosen = isCurrent && (chosen == null || id.hashCode() < chosen.hashCode()) ? id : chosen;
-            }
-        }
-        if (chosen != null) {
-            return chosen;
-        } else if (state.live(rel) instanceof Life life
-                && life.isMoved()
-                && new Succession(world, rel).predecessor(new Image.Piece(speaker.key, life), life.since)
-                        instanceof Image.Piece earlier
-                && Unknown.CODE.is(earlier.key().getFirst())) {
-            return before.binding.local(earlier.key().getFirst());
-        }
-        boolean hasLostIt = hasMovedAway(earlierState.live(rel));
-        boolean isBack = state.live(rel) instanceof Life life
-                && earlierState.lives(rel).stream().anyMatch(old -> old.birth.equals(life.birth));
-        Value free = last;
-        for (int generation = 0;
-                (hasLostIt && free.equals(last)) || isTaken(before, free, code, name, isBack);
-                generation++) {
-            free = Unknown.NAMED.like(code, generation);
-        }
-        return free;
-    }
-
-    /** An id that has gone on under another code is that one's. Only the row that had it can take it back, once that code is not claimed. */
-    private boolean isTaken(Tables before, Value id, Value code, @Nullable List<Value> name, boolean isBack) {
-        return before.binding.spellings(id).stream()
-                        .anyMatch(other -> Unknown.CODE.is(other)
-                                && !other.equals(code)
-                                && (isClaimed(world.state(rel, List.of(other)))
-                                        || (!isBack && !isClaimed(before.world.state(rel, List.of(other))))))
-                && !Objects.equals(name, lastName(before, id));
-    }
-
     /** Binds an id to the row that has its UNIQUE values. Without a row of its own it follows that row's renames. */
     private void findHolder(Value id, State state) {
         Image own = unbound.row(rel, List.of(id));
-        List<Value> name = own == null && state.name() != null ? claimedName(state) : lastName(unbound, id);
+        List<Value> name = own == null && state.name() != null ? names.claimedName(state) : names.lastName(unbound, id);
         if (name == null && remembered(Binding.FOUND) == null) {
             return;
         }
@@ -207,18 +104,20 @@ final class Directory {
                 ? null
                 : speaker.tables.keys(rel.byName(), name).stream()
                         .map(key -> unbound.row(rel, key))
-                        .filter(row -> row != null && nameOf(row).equals(name))
+                        .filter(row -> row != null && names.nameOf(row).equals(name))
                         .min(this::compareHolders)
                         .orElse(null);
         if (holder == null && own == null && remembered(Binding.FOUND) instanceof Cell former) {
-            holder = withBirth(former.saw())
+            holder = names.withBirth(former.saw())
                     .filter(piece -> piece.life().isMoved()
                             || unbound.binding.local(piece.key().getFirst()).equals(former.value()))
                     .map(piece -> unbound.row(rel, piece.key()))
                     .min(this::compareHolders)
                     .orElse(null);
         }
-        if (holder == null || idOf(holder).equals(id)) {
+        if (holder == null
+                || idOf(holder).equals(id)
+                || (own == null && state.name() == null && isSuccessor(holder, id))) {
             return;
         }
         Cell fill = unbound.binding.fill(id);
@@ -237,12 +136,26 @@ final class Directory {
         }
     }
 
+    /** Whether a row was another than this id's for as long as that lived, and has only taken over its name. */
+    private boolean isSuccessor(Image holder, Value id) {
+        List<Image.Piece> ghosts = unbound.ghosts(rel, List.of(id));
+        return !ghosts.isEmpty()
+                && ghosts.getFirst().life() instanceof Life last
+                && (last.isDead
+                        || holder.life().isMoved()
+                        || !holder.winner(rel.byName().columns()[0]).isInsert())
+                && !holder.life().births.has(last.birth)
+                && holder.life().birth.isBefore(last.left)
+                && !(remembered(Binding.FOUND) instanceof Cell former
+                        && former.saw().equals(holder.life().birth));
+    }
+
     /** Whether an id has had no row before this transaction, while the holder had its name already. */
     private boolean isNewTo(Image holder, Value id) {
         Tables before = new Tables(plan, world.before(speaker.txn), true);
-        return lastName(before, id) == null
+        return names.lastName(before, id) == null
                 && before.row(rel, List.of(idOf(holder))) instanceof Image earlier
-                && nameOf(earlier).equals(nameOf(holder));
+                && names.nameOf(earlier).equals(names.nameOf(holder));
     }
 
     /** What is bound only because this key is claimed for the first time is {@link Claim#LOOKED_UP}, until it changes. */

@@ -7,6 +7,10 @@ import org.crosswalk.model.value.Tau;
 /** A delete, or a NULL that travels. It ends what this peer has entered in a row or a cell until then. An own one also hides claims. */
 public record Erasure(Tau birth, int column, Tau until, Tau stamp, boolean isOwn) {
     public static final int ROW = -1;
+    /** In the place of a column: the birth is that of a child, whose request for the row no longer counts. */
+    static final int REQUEST = -2;
+    /** In the place of a column, and only within its transaction: the row has moved to another key. */
+    static final int DEPARTURE = -3;
 
     void write(Encoder out) {
         out.tau(birth).signed(column).tau(until).tau(stamp).flag(isOwn);

@@ -30,6 +30,11 @@ final class Ghosts {
     /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
     void speak(Tables now, Image ghost) {
         Life life = ghost.life();
+        if (ghost.parts().stream().anyMatch(part -> part.life().isEdited())
+                && new Orphans(now).hasHeir(rel, ghost.parts().getFirst())) {
+            // The row speaks for its former self, and knows what has become of those edits.
+            return;
+        }
         Tables then = tables.before(life.left);
         boolean isCorrected = isCorrected(ghost);
         boolean isLate = isCorrected

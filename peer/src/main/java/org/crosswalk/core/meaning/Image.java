@@ -32,7 +32,8 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
 
         /** The key that it was inserted under. A correction may have given an own row another since. */
         public List<Value> storedKey() {
-            return statement.isOwn() && !claim().homes().isEmpty()
+            return claim().is(Claim.REKEYED)
+                            || (statement.isOwn() && !claim().homes().isEmpty())
                     ? claim().homes().getFirst().key()
                     : part.key();
         }

@@ -29,6 +29,8 @@ public final class Life {
 
     List<Claim> patches = List.of();
     List<Mark> marks = List.of();
+    /** The NULLs of others that this peer has accepted. They also end what it has typed under the row's earlier keys. */
+    List<Erasure> clearings = List.of();
     /** It was deleted here, as opposed to having lost its support. */
     boolean isDeleted;
     /** When that was. It has left again since, if an insert that had brought it back was undone. */
@@ -116,6 +118,7 @@ public final class Life {
                 || isDeleted != other.isDeleted
                 || !deletedAt.equals(other.deletedAt)
                 || isDead != other.isDead
+                || !clearings.equals(other.clearings)
                 || isHidden != other.isHidden
                 || (rel.naming == null
                         && rel.key.length == 1
@@ -210,6 +213,19 @@ public final class Life {
         life.since = start.latest();
         life.statements = in.list(() -> Statement.read(in, txn));
         return life;
+    }
+
+    public boolean editsKeyOf(Rel rel) {
+        boolean editsKey = false;
+        for (int i = 0; i < marks.size(); i++) {
+            editsKey |= rel.keyPlace[marks.get(i).column()] >= 0;
+        }
+        for (int i = 0; i < patches.size(); i++) {
+            for (int column : rel.key) {
+                editsKey |= patches.get(i).cell(column) != null;
+            }
+        }
+        return editsKey;
     }
 
     /** Whether somebody has updated it here, or corrected it anywhere. */

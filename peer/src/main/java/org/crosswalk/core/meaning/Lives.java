@@ -41,16 +41,19 @@ final class Lives {
                                 : input.births().only(birth -> counts(input, birth)));
             }
         }
+        if (supported.size() == 0 && !state.erasures.isEmpty()) {
+            supported = askedBack();
+        }
         List<Life> rekeyed = List.of();
         for (Life old : state.settled) {
-            if (rel.canMove && inputs.size() > 1 && isRekeyed(old)) {
+            if (rel.canBeRekeyed() && (inputs.size() > 1 || !marks.isEmpty()) && isRekeyed(old)) {
                 rekeyed = State.plus(rekeyed, old);
                 supported = supported.only(birth -> !old.births.has(birth));
             }
         }
         List<Life> lives = new ArrayList<>(state.settled.size() + 1);
         if (supported.size() > 0) {
-            lives.add(live(supported));
+            lives.add(live(supported, rekeyed));
         }
         int plainGhosts = 0;
         for (Life old : state.settled) {
@@ -79,6 +82,24 @@ final class Lives {
                 && (birth.equals(old.birth)
                         || isOwn(birth)
                         || (!old.isDead && !(state.buried.has(old.birth) && isOnlyMentioned(birth)))));
+    }
+
+    /** The births of a hidden row, if a child that its delete did not know asks for it. */
+    private Stamps askedBack() {
+        Stamps hidden = Stamps.NONE;
+        for (Statement input : inputs) {
+            if (input.claim().exists()
+                    && !input.isOwn()
+                    && rel.trust.trusts(input.claim().support())) {
+                hidden = hidden.with(input.births());
+            }
+        }
+        return hidden.size() > 0
+                        && state.askers()
+                                .any(child ->
+                                        erasedUntil(child, Erasure.REQUEST).isNone())
+                ? hidden
+                : Stamps.NONE;
     }
 
     private boolean isOwn(Tau birth) {
@@ -116,7 +137,7 @@ final class Lives {
     }
 
     /** A birth that is supported brings back the births that it has shown with, and so their edits. */
-    private Life live(Stamps supported) {
+    private Life live(Stamps supported, List<Life> rekeyed) {
         Life life = new Life();
         life.births = supported;
         Life first = null;
@@ -144,7 +165,8 @@ final class Lives {
         for (Statement input : inputs) {
             if (!input.claim().exists()
                     || !rel.trust.trusts(input.claim().support())
-                    || (input.isOwn() && !counts(input, input.claim().birth()))) {
+                    || (input.isOwn() && !counts(input, input.claim().birth()))
+                    || (!rekeyed.isEmpty() && rekeyed.stream().anyMatch(moved -> input.isOf(moved.births)))) {
 
             } else if (input.isOf(life.births) && !wasDeletedBefore(input, supported)) {
                 life.statements.add(lessErased(input));
@@ -277,7 +299,7 @@ final class Lives {
         Claim claim = statement.claim();
         Cell[] cells = claim.cells().clone();
         for (int c = 0; c < cells.length; c++) {
-            cells[c] = claim.latest().isAfter(erasedUntil(claim.birth(), c)) || cells[c] == null
+            cells[c] = cells[c] == null || cells[c].age().isAfter(erasedUntil(claim.birth(), c))
                     ? cells[c]
                     : cells[c].with(Value.NULL, Cell.Kind.NULL);
         }
@@ -287,8 +309,13 @@ final class Lives {
     /** A delete ends this peer's edits too, but for corrections that may have gone home. */
     private void attachEdits(Life life) {
         for (Statement input : inputs) {
-            if (!input.claim().exists() && input.isOf(life.births)) {
+            if (!input.claim().exists() && !input.claim().is(Claim.NAME) && input.isOf(life.births)) {
                 life.patches = State.plus(life.patches, input.claim());
+            }
+        }
+        for (Erasure erasure : state.erasures) {
+            if (erasure.column() >= 0 && life.births.has(erasure.birth())) {
+                life.clearings = State.plus(life.clearings, erasure);
             }
         }
         for (Mark mark : marks) {
@@ -301,22 +328,18 @@ final class Lives {
         }
     }
 
-    /** Whether a return gives one of an own row's key columns a value that beats the insert. */
     private boolean isRekeyed(Life old) {
-        for (Statement own : inputs) {
-            if (own.isOwn() && own.isOf(old.births) && counts(own, own.claim().birth())) {
-                for (Statement patch : inputs) {
-                    for (int column : rel.key) {
-                        if (!patch.claim().exists()
-                                && patch.isOf(old.births)
-                                && patch.claim().cell(column) instanceof Cell cell
-                                && rel.trust.beatsInsert(cell, own.claim().support())) {
-                            return true;
-                        }
-                    }
-                }
-            }
-        }
-        return false;
+        Life edits = new Life();
+        edits.births = old.births;
+        attachEdits(edits);
+        return edits.editsKeyOf(rel)
+                && CorrectedKey.moves(
+                        rel,
+                        State.minus(
+                                inputs,
+                                input -> !input.claim().exists()
+                                        || !rel.trust.trusts(input.claim().support())
+                                        || !input.births().any(birth -> old.births.has(birth) && counts(input, birth))),
+                        edits);
     }
 }

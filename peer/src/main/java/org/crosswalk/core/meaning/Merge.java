@@ -44,10 +44,7 @@ final class Merge {
         Value[] values = new Value[rel.width];
         for (int c = 0; c < rel.width; c++) {
             List<Cell> cell = rel.keyPlace[c] >= 0
-                    ? List.of(
-                            first.claim().cell(c) instanceof Cell corrected
-                                    ? corrected
-                                    : exists.with(first.part().key().get(rel.keyPlace[c]), Cell.Kind.ENTERED))
+                    ? List.of(CorrectedKey.cell(rel, parts, first, c))
                     : cell(rel, parts, witnesses, c);
             cells.add(
                     cell.isEmpty()
@@ -96,7 +93,7 @@ final class Merge {
                 }
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column) {
+                if (mark.column() == column && (parts.size() == 1 || !isCleared(mark, parts))) {
                     typed.add(mark.cell());
                 }
             }
@@ -126,6 +123,13 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    private static boolean isCleared(Mark mark, List<Image.Piece> parts) {
+        return parts.stream()
+                .flatMap(part -> part.life().clearings.stream())
+                .anyMatch(clearing ->
+                        clearing.column() == mark.column() && mark.stamp().isAtMost(clearing.until()));
     }
 
     /**

@@ -50,6 +50,7 @@ final class News {
         for (Target.Formula formula : target.formulas) {
             if (formula != null && formula.place() != target.place()) {
                 Address row = isReturn ? destination.homeOf(formula, to) : to;
+                formerHomes(row).forEach(former -> speaker.lapses.reach(target, former, formula.column()));
                 if (speaker.lapses.reach(target, row, formula.column())) {
                     send(formula, row);
                 }
@@ -59,8 +60,10 @@ final class News {
         for (int column : target.identity) {
             maySendKey |= target.formulas[column].place() == target.place() && speaker.lapses.reach(target, to, column);
         }
-        if (maySendKey && destination.kind() == Destination.Kind.MOVE) {
+        if (maySendKey && isReturn && destination.movesHome()) {
             sendKey(to);
+        } else if (!isReturn && ghost == null && target.canMove && atlas.isCyclic(rule)) {
+            passKeyOn(to);
         }
         return said;
     }
@@ -73,13 +76,16 @@ final class News {
         List<Cell> cells = new ArrayList<>(1);
         List<Translation.Result> results = translation.all(formula);
         Map<Address, Cell> standing =
-                isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula) : Map.of();
+                isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula, to) : Map.of();
         for (Translation.Result result : results) {
             Cell cell = result.cell();
             if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
                 speaker.observer.empties(target, result.cause());
             }
-            boolean mayReturn = cell.kind() != Cell.Kind.NULL && isKept(cell, formula) && !repeatsName(cell, formula);
+            boolean mayReturn = cell.kind() != Cell.Kind.NULL
+                    && isKept(cell, formula)
+                    && !repeatsName(cell, formula)
+                    && (cell.isInsert() || !destination.isOnlyRenamed(formula));
             boolean takesBack = result.isOnlyStated()
                     && standing.get(to) instanceof Cell sent
                     && !sent.value().equals(cell.value())
@@ -118,16 +124,49 @@ final class News {
                 .orElseThrow();
         for (int column : target.identity) {
             Value value = translation.identity(column).cell().value();
-            if (Seal.isSealed(to.key())
-                    || !Unknown.usual(to.key().get(target.atom.table().key().indexOf(column)))
-                            .equals(Unknown.usual(value))) {
+            boolean differs = destination.kind() == Destination.Kind.MOVE
+                    && (Seal.isSealed(to.key())
+                            || !Unknown.usual(to.key()
+                                            .get(target.atom.table().key().indexOf(column)))
+                                    .equals(Unknown.usual(value)));
+            if (differs || destination.isCorrectedKey(column)) {
                 say(
                         to,
                         target.formulas[column],
-                        new ArrayList<>(List.of(latest.with(value, Cell.Kind.ENTERED)
+                        new ArrayList<>(List.of(latest.with(value, differs ? Cell.Kind.ENTERED : Cell.Kind.REPLACED)
                                 .by(latest.route().flagged(true, false), latest.taint()))));
             }
         }
+    }
+
+    /** A copy knows that a correction has given it its key, since that may get home only by way of it. */
+    private void passKeyOn(Address to) {
+        for (int column : target.identity) {
+            Target.Formula formula = target.formulas[column];
+            if (formula.place() == target.place()
+                    && translation.identity(column).cell() instanceof Cell key
+                    && key.isCorrection()
+                    && !destination.isOnlyRenamed(formula)) {
+                say(to, formula, new ArrayList<>(List.of(key)));
+            }
+        }
+    }
+
+    /** Where this line has sent corrections before their row got this key. They move on with it. */
+    private List<Address> formerHomes(Address home) {
+        if (!isReturn || !witness.claim().is(Claim.MOVED)) {
+            return List.of();
+        }
+        return speaker.memory.stream()
+                .filter(given -> given.isReturn()
+                        && given.line() == line
+                        && given.head() == target.id
+                        && given.claim().birth().equals(home.birth()))
+                .map(given -> new Address(given.row(), home.birth()))
+                .filter(former -> derivation.row(target.anchor).witnesses().stream()
+                        .noneMatch(other -> Home.in(other.claim().homes(), target.table) instanceof Home theirs
+                                && theirs.key().equals(former.key())))
+                .toList();
     }
 
     private boolean isName(Target.Formula formula) {
@@ -168,7 +207,7 @@ final class News {
     }
 
     /** By address, the latest value that this line has sent whose edit still stands. */
-    private Map<Address, Cell> standing(Target.Formula formula) {
+    private Map<Address, Cell> standing(Target.Formula formula, Address to) {
         Map<Address, Cell> standing = Map.of();
         for (Given given : speaker.memory) {
             Claim claim = given.claim();
@@ -178,7 +217,8 @@ final class News {
                     || isReturn == (claim.exists() || claim.is(Claim.LATE))) {
                 continue;
             }
-            Address address = new Address(given.row(), claim.birth().isSome() ? claim.birth() : claim.member());
+            Address sent = new Address(given.row(), claim.birth().isSome() ? claim.birth() : claim.member());
+            Address address = formerHomes(to).contains(sent) ? to : sent;
             for (Cell cell = (claim.member().isNone() ? claim : claim.datedBy(claim.member())).cell(formula.column());
                     cell != null;
                     cell = cell.next()) {

@@ -44,7 +44,8 @@ final class Orphans {
                         && next.since.isAtLeast(ghost.left)));
     }
 
-    private boolean hasHeir(Rel rel, Image.Piece ghost) {
+    /** Whether a later row has the ghost's edits. */
+    boolean hasHeir(Rel rel, Image.Piece ghost) {
         List<List<Value>> keys =
                 new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
         keys.add(
@@ -55,8 +56,7 @@ final class Orphans {
                 .anyMatch(key -> (tables.row(rel, key) instanceof Image row && Tables.contains(row.parts(), ghost))
                         || (!key.equals(ghost.key())
                                 && tables.ghosts(rel, key).stream()
-                                        .anyMatch(later -> later.life().isDead
-                                                && later.life().left.isAfter(ghost.life().left)
+                                        .anyMatch(later -> later.life().left.isAfter(ghost.life().left)
                                                 && Tables.contains(
                                                         tables.ghost(rel, later).parts(), ghost))));
     }

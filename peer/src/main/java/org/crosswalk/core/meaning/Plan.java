@@ -119,7 +119,7 @@ public final class Plan {
         for (Rel rel : tables) {
             setup.addReadersIndexes(rel);
             rel.canMove = !rel.isParent && circles(rel);
-            rel.speaksHere |= rel.canMove;
+            rel.speaksHere |= rel.canBeRekeyed();
             wiring.findInterests(rel);
         }
         ever = new Rules(self, rels.size());

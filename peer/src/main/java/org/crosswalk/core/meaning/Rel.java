@@ -94,6 +94,8 @@ public final class Rel {
     boolean hasOneRowForABirth;
     /** A correction can come back to it, and no foreign key leads to it. */
     boolean canMove;
+    /** A cascade can give its rows another key. */
+    boolean followsParents;
     /** The tables of this peer whose rows get out only as copies in this one. */
     final BitSet soleSources = new BitSet();
 
@@ -264,6 +266,7 @@ public final class Rel {
                 Arrays.toString(naming),
                 isParent ? Arrays.stream(targets).sorted().boxed().toList() : null,
                 canMove,
+                followsParents,
                 hasOneRowForABirth,
                 hasRows && atlas.recursion.isAround(id),
                 table.title(),
@@ -345,6 +348,10 @@ public final class Rel {
 
     public int rank(Tau author) {
         return trust.rank(author);
+    }
+
+    public boolean canBeRekeyed() {
+        return canMove || followsParents;
     }
 
     public boolean isBindings() {

@@ -3,9 +3,12 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.program.Rule;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class Rules {
     private final List<Driven> driven = new ArrayList<>();
 
     private final Map<Guarded, List<Scout>> scouts = new HashMap<>();
+    private final Set<Rule> running = new HashSet<>();
     private final BitSet fedPeers = new BitSet();
     private final BitSet keptMappings = new BitSet();
     private final BitSet peersWithKeptRows = new BitSet();
@@ -54,6 +58,7 @@ final class Rules {
     }
 
     void add(Wiring.Wired rule) {
+        running.add(rule.rule());
         fedPeers.set(rule.peer());
         keptMappings.clear(rule.version().number());
         boolean isLocal = rule.peer() == self;
@@ -74,6 +79,10 @@ final class Rules {
                 known.add(scout);
             }
         });
+    }
+
+    boolean runs(Rule rule) {
+        return running.contains(rule);
     }
 
     /** The rule has ended with {@code --keep-rows}. */

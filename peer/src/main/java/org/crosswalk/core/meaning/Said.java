@@ -125,20 +125,28 @@ public record Said(
         Map<Object, Tau> known = old.isEmpty() ? Map.of() : startsByClaim();
         for (Given was : old.values()) {
             Claim claim = was.claim();
+            boolean isDeleted = claim.latest().isSome() && dead.has(claim.birth());
             sink.accept(
                     was,
                     State.END,
                     was.isCounted()
                             ? Claim.patch(known.getOrDefault(was.identity(), Tau.NONE), 0, Claim.NOTHING.cells())
-                            : claim.ended(claim.latest().isSome()
-                                    && dead.has(claim.birth())
-                                    && claim.root().equals(claim.birth().txn())));
+                            : !isDeleted && next.givesElsewhere(was) ? claim.movedAway() : claim.ended(isDeleted));
         }
         for (Given erasure : next.erasures) {
             if (!erasures.contains(erasure)) {
                 sink.accept(erasure, erasure.head() == Plan.SCOUT ? erasure.line() : State.ERASE, erasure.claim());
             }
         }
+    }
+
+    private boolean givesElsewhere(Given support) {
+        return support.claim().exists()
+                && claims.stream()
+                        .anyMatch(given -> given.claim().is(Claim.MOVED)
+                                && given.line() == support.line()
+                                && given.head() == support.head()
+                                && !given.row().equals(support.row()));
     }
 
     /** Without its supports round a recursion that the other lacks, or has at a lesser depth. It is itself if there are none. */

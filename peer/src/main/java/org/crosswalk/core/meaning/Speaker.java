@@ -205,10 +205,15 @@ public final class Speaker {
         if (rel.isBindings) {
             return null;
         }
-        List<Life> lives = now.world.sibling(rel, key).lives(rel);
+        State item = now.world.sibling(rel, key);
+        List<Life> lives = item.lives(rel);
         Image merged = now.row(rel, key, true);
         Image row = lives.isEmpty() || !lives.getFirst().isLive() ? null : merged;
-        boolean mayLinger = merged == null && rel.isParent && !lives.isEmpty() && !lives.getFirst().isDeleted;
+        boolean mayLinger = merged == null
+                && rel.isParent
+                && !lives.isEmpty()
+                && !lives.getFirst().isDeleted
+                && !lives.getFirst().isRekeyed;
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
         if (driver != null) {
             for (Join join : rules.joins(driver, isLocal, now)) {
@@ -231,12 +236,13 @@ public final class Speaker {
                     && merged.parts().stream().anyMatch(part -> part.life() == life);
             if (life.isRekeyed) {
                 if (isLocal && !isErasing) {
-                    new CorrectedKey(this).speak(life);
+                    CorrectedKey.speak(this, life);
                 }
             } else if (!life.isLive() && !goesOnUnderItsId && (plan.circles(rel) || isErasing)) {
                 new Ghosts(this).speak(now, now.ghost(rel, new Image.Piece(key, life)));
             }
-            if (life.isDead && life.left.equals(txn)) {
+            if (life.isDead
+                    && (life.left.equals(txn) || (isLocal && item.txn.equals(txn) && item.buried.has(life.birth)))) {
                 dead = dead.with(Stamps.of(life.birth));
             }
         }

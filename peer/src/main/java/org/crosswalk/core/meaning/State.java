@@ -113,6 +113,14 @@ public final class State {
         return inputs.stream().anyMatch(input -> input.births().has(birth));
     }
 
+    /** The births of the children that ask for this row. See {@link NamedParent}. */
+    Stamps askers() {
+        return inputs.stream()
+                .filter(input -> NamedParent.isRequest(input.claim()))
+                .map(Statement::members)
+                .reduce(Stamps.NONE, Stamps::with);
+    }
+
     boolean speaksOf(Tau birth) {
         return isStated(birth) || marks.stream().anyMatch(mark -> mark.birth().equals(birth));
     }
@@ -159,7 +167,11 @@ public final class State {
         Claim found = null;
         for (int i = 0; i < inputs.size(); i++) {
             Claim claim = inputs.get(i).claim();
-            found = claim.is(Claim.NAME) && (found == null || claim.hashCode() < found.hashCode()) ? claim : found;
+            found = claim.is(Claim.NAME)
+                            && !NamedParent.isRequest(claim)
+                            && (found == null || claim.hashCode() < found.hashCode())
+                    ? claim
+                    : found;
         }
         return found;
     }

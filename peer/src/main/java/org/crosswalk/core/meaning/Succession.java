@@ -23,12 +23,7 @@ final class Succession {
             for (Image.Piece ghost : p < present || (rel.naming != null && Tables.contains(ghosts, parts.get(p)))
                     ? ghosts
                     : List.<Image.Piece>of()) {
-                Life old = ghost.life();
-                boolean isSame = (old.left.isAfter(life.since) && old.since.isBefore(life.left))
-                        || old.births.has(life.birth)
-                        || (old.left.equals(life.since) && rel.naming != null);
-                if (isSame
-                        && !old.isDeleted
+                if (isSameRow(ghost.life(), life)
                         && !ghost.key().equals(parts.get(p).key())
                         && !Tables.contains(parts, ghost)) {
                     parts.add(ghost);
@@ -44,6 +39,13 @@ final class Succession {
                 }
             }
         }
+    }
+
+    /** Two spellings of one key are one row if they were there together. A deleted row is no other, whoever has its name now. */
+    private boolean isSameRow(Life ghost, Life life) {
+        boolean haveMet = (ghost.left.isAfter(life.since) && ghost.since.isBefore(life.left))
+                || (ghost.left.equals(life.since) && rel.naming != null);
+        return !ghost.isDeleted && (ghost.births.has(life.birth) || (haveMet && !ghost.isDead));
     }
 
     /** What mappings have said since of a row that was deleted here counts in the row that has its name now. */

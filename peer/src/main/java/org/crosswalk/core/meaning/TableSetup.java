@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Rule;
@@ -17,7 +18,11 @@ final class TableSetup {
     }
 
     void describe(Rel rel) {
-        rel.hasOneRowForABirth = hasOneHeadAtEachPeer(rel);
+        List<String> sources = sourcesOfHeads(rel);
+        rel.hasOneRowForABirth = sources.stream().distinct().count() == sources.size();
+        rel.followsParents = rel.table.foreignKeys().stream()
+                .anyMatch(key -> key.onUpdate() == Table.Action.CASCADE
+                        && !Collections.disjoint(key.columns(), rel.table.key()));
         rel.isParent = plan.tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);
@@ -60,8 +65,8 @@ final class TableSetup {
         plan.strays.getLast().isOfThePresent = true;
     }
 
-    private boolean hasOneHeadAtEachPeer(Rel rel) {
-        List<String> sources = plan.atlas
+    private List<String> sourcesOfHeads(Rel rel) {
+        return plan.atlas
                 .numbers
                 .mappingsOf(plan.self)
                 .mapToObj(plan.mappings::get)
@@ -70,7 +75,6 @@ final class TableSetup {
                         .filter(atom -> atom.table().name().equals(rel.table.name()))
                         .map(_ -> mapping.source()))
                 .toList();
-        return sources.stream().distinct().count() == sources.size();
     }
 
     /** Whether it may be in the key of a placeholder parent. */

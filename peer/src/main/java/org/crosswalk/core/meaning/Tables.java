@@ -307,6 +307,19 @@ public final class Tables {
         return new Orphans(this).under(rel, key);
     }
 
+    /** The live rows that a row of this birth has moved to from this key. */
+    public List<Image> heirs(Rel rel, List<Value> former, Tau birth) {
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                .filter(key -> !key.equals(former))
+                .sorted(Comparator.comparingInt(List::hashCode))
+                .map(key -> row(rel, key))
+                .filter(row -> row != null
+                        && row.parts().stream()
+                                .anyMatch(part -> part.life().births.has(birth)
+                                        && (part.key().equals(former) || row.own() != null)))
+                .toList();
+    }
+
     /** Whether a row of another moment is live, under its key or under one that it has moved to. */
     boolean livesOn(Image row) {
         Tau birth = row.life().birth;

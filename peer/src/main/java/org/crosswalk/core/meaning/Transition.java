@@ -54,6 +54,10 @@ final class Transition {
                             && rel.isCircling[mark.column()]
                             && correctsOnly(mark, old.claim()));
         }
+        if (old != null && body.is(Claim.MOVED)) {
+            next.passing = plusOnce(
+                    next.passing, new Erasure(old.claim().birth(), Erasure.DEPARTURE, Tau.NONE, next.txn, false));
+        }
         next.buried = buries ? next.buried.with(Stamps.of(body.birth())) : next.buried;
     }
 
@@ -80,11 +84,18 @@ final class Transition {
         return claim.birth().equals(birth)
                 && claim.depth() > 0
                 && claim.latest().isSome()
-                && !claim.is(Claim.LINGERS | Claim.MOVED);
+                && !claim.is(Claim.LINGERS);
     }
 
     /** Repeating is no news, unless something else has been said since. */
     private void start(@Nullable Statement old, long source, Claim body) {
+        for (Erasure left : body.exists() ? next.passing : List.<Erasure>of()) {
+            if (left.column() == Erasure.DEPARTURE && !left.birth().equals(body.birth())) {
+                // Another row takes its key. The copies that are still to leave by longer routes must not become one
+                // with that.
+                next.inputs = State.minus(next.inputs, input -> isCopyOf(input.claim(), left.birth()));
+            }
+        }
         if (old == null || body.member().isNone()) {
             replace(old, Statement.of(source, body));
             return;
@@ -156,6 +167,11 @@ final class Transition {
                         next.erasures,
                         new Erasure(birth, column, isOwn ? next.txn.previous() : body.latest(), next.txn, isOwn));
             }
+        }
+        if (isOwn && column == Erasure.ROW) {
+            next.askers().stream()
+                    .forEach(child -> next.erasures = plusOnce(
+                            next.erasures, new Erasure(child, Erasure.REQUEST, next.txn.previous(), next.txn, true)));
         }
         if (!body.is(Claim.STAYS_HERE)) {
             pass(life.birth, column, body.latest());

@@ -17,12 +17,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Cover;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Expression.Literal;
 import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Value;
@@ -154,8 +156,13 @@ final class Wiring {
         return peersOfTables.getOrDefault(table, -1);
     }
 
+    private static Stream<Table.ForeignKey> unreadParents(Target target) {
+        return target.covers.stream().flatMap(cover -> cover.unread().stream()).map(Cover.Parent::reference);
+    }
+
     private void noteTarget(Target target) {
         tablesOfHeads.put(target.id, target.table);
+        unreadParents(target).forEach(key -> plan.rel(key.parent()).access(key.parentColumns()).isWatched = true);
         peersOfTables.put(target.table, target.peer);
         for (int column : target.canMove ? target.identity : List.<Integer>of()) {
             target.formulas[column]
@@ -298,6 +305,13 @@ final class Wiring {
                 each.rule.body.stream()
                         .filter(atom -> plan.rel(atom.table().name()) == rel)
                         .forEach(atom -> note(interest, rel, atom));
+                each.rule.targets.stream()
+                        .flatMap(Wiring::unreadParents)
+                        .filter(key -> plan.rel(key.parent()) == rel)
+                        .forEach(key -> {
+                            interest.isInAll = true;
+                            key.parentColumns().forEach(column -> interest.isRead[column] = true);
+                        });
             }
             each.scouts.values().stream()
                     .filter(scout -> scout.parent() == rel)

@@ -103,6 +103,9 @@ public final class Target {
     /** The other constants that other heads put in its key for the same anchor, as for a second attempt. */
     public List<Term> rivals = List.of();
 
+    /** The mappings that state the row which this head only names. */
+    public List<Cover> covers = List.of();
+
     public int peer;
 
     private final Map<Integer, Set<Integer>> askers;
@@ -253,6 +256,7 @@ public final class Target {
     /** For a mapping of this peer. {@code sameWay} are its heads that lead to the same table. */
     public void complete(int receiver, Atlas atlas, List<Target> sameWay) {
         peer = receiver;
+        covers = atlas.recursion.isAround(table) ? List.of() : Cover.of(this, sameWay);
 
         wholes = rule.atoms().filter(position -> isWhole(position, sameWay)).toList();
         distrusted = atlas.distrustedBy(table);

@@ -1,0 +1,111 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the id that a code stands for from one transaction on. No two rows get one id unless they have one name. */
+final class IdChoice {
+    private final Tables tables;
+    private final Tables unbound;
+    private final World world;
+    private final Rel rel;
+    private final Value code;
+    private final Tau txn;
+    private final Names names;
+    /** The tables whose choices wait for this one. Names may refer to each other in a circle. */
+    private List<Rel> children = List.of();
+
+    IdChoice(Tables tables, Tables unbound, Rel rel, Value code, Tau txn) {
+        this.tables = tables;
+        this.unbound = unbound;
+        world = tables.world;
+        this.rel = rel;
+        this.code = code;
+        this.txn = txn;
+        names = new Names(tables, rel);
+    }
+
+    /** Whether the code has come into use in this transaction, or has passed from one row to another. */
+    boolean isDue(State state, State earlier) {
+        return names.isClaimed(state) && (!names.isClaimed(earlier) || hasMovedAway(earlier.live(rel)));
+    }
+
+    /** Whether this row has gone on under another code in this transaction. */
+    private boolean hasMovedAway(@Nullable Life life) {
+        return life != null
+                && names.withBirth(life.birth)
+                        .anyMatch(next -> next.life().since.equals(txn)
+                                && next.life().isMoved()
+                                && new Succession(world, rel).predecessor(next, txn) instanceof Image.Piece earlier
+                                && earlier.key().equals(List.of(code)));
+    }
+
+    /** The id of the row that was there before and has this name now, or that has moved here; else a free one. */
+    Value choose(Value last, State state, State earlierState) {
+        Tables before = new Tables(tables.plan, world.before(txn), true);
+        List<Value> name = names.claimedName(state, this::meant);
+        Value chosen = null;
+        for (List<Value> key : name == null ? List.<List<Value>>of() : tables.keys(rel.byName(), name)) {
+            List<Life> lives = key.equals(List.of(code)) || !Unknown.CODE.is(key.getFirst())
+                    ? List.of()
+                    : world.state(rel, key).lives(rel);
+            if (!lives.isEmpty()
+                    && names.nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
+                            .equals(name)) {
+                Value id = before.binding.localAt(key.getFirst(), lives.getFirst().left);
+                boolean isCurrent =
+                        lives.getFirst().left.isAtLeast(txn) || Objects.equals(name, names.lastName(before, id));
+                chosen = isCurrent && (chosen == null || id.hashCode() < chosen.hashCode()) ? id : chosen;
+            }
+        }
+        if (chosen != null) {
+            return chosen;
+        } else if (state.live(rel) instanceof Life life
+                && life.isMoved()
+                && new Succession(world, rel).predecessor(new Image.Piece(List.of(code), life), life.since)
+                        instanceof Image.Piece earlier
+                && Unknown.CODE.is(earlier.key().getFirst())) {
+            return before.binding.local(earlier.key().getFirst());
+        }
+        boolean hasLostIt = hasMovedAway(earlierState.live(rel));
+        boolean isBack = state.live(rel) instanceof Life life
+                && earlierState.lives(rel).stream().anyMatch(old -> old.birth.equals(life.birth));
+        Value free = last;
+        for (int generation = 0;
+                (hasLostIt && free.equals(last)) || isTaken(before, free, name, isBack);
+                generation++) {
+            free = Unknown.NAMED.like(code, generation);
+        }
+        return free;
+    }
+
+    /** An id that has gone on under another code is that one's. Only the row that had it can take it back, once that code is not claimed. */
+    private boolean isTaken(Tables before, Value id, @Nullable List<Value> name, boolean isBack) {
+        return before.binding.spellings(id).stream()
+                        .anyMatch(other -> Unknown.CODE.is(other)
+                                && !other.equals(code)
+                                && (!isBack || names.isClaimed(world.state(rel, List.of(other)))))
+                && !Objects.equals(name, names.lastName(before, id));
+    }
+
+    /** A parent's code in a name may still stand for the row that had it before, since both are looked up in the same round. */
+    private Value meant(int column, Value value) {
+        if (Unknown.CODE.is(value)
+                && tables.plan.parentWithId(rel, column) instanceof Rel parent
+                && parent.naming != null
+                && !children.contains(parent)
+                && !tables.binding.isChosenIn(value, txn)) {
+            IdChoice choice = new IdChoice(tables, unbound, parent, value, txn);
+            choice.children = State.plus(children, rel);
+            State state = world.state(parent, List.of(value));
+            State earlier = world.before(txn).state(parent, List.of(value));
+            if (choice.isDue(state, earlier)) {
+                return choice.choose(tables.binding.local(value), state, earlier);
+            }
+        }
+        return value;
+    }
+}
