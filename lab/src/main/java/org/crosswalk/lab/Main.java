@@ -4,6 +4,7 @@ import org.crosswalk.lab.chase.ChaseCommand;
 import org.crosswalk.lab.costs.FlatCommand;
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
+import org.crosswalk.lab.register.OneDatabaseCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.scenario.UpgradeCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             FaultsCommand.class,
             SimulateCommand.class,
             PropertiesCommand.class,
+            OneDatabaseCommand.class,
             WeekCommand.class,
             CountCommand.class,
             FlatCommand.class,

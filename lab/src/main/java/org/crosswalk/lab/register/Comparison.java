@@ -1,0 +1,186 @@
+package org.crosswalk.lab.register;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.crosswalk.lab.scenario.Scenario;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
+
+/** Plays a history on real engines and on the {@link Model}, and compares them after each turn. It skips what the model does not allow. */
+final class Comparison {
+    private record Undoable(String peer, String transaction, Model before, boolean takesAway) {}
+
+    private final Consortium consortium;
+    private final Cluster cluster;
+    private final List<Undoable> undoable = new ArrayList<>();
+    private Model model;
+    private int ids = 100;
+    private int commits;
+
+    Comparison(Consortium consortium, long seed) {
+        this.consortium = consortium;
+        model = new Model(consortium);
+        try {
+            cluster = new Cluster(Scenario.networkOf(consortium.setting()), seed, Timing.USUAL, new Observer() {});
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        cluster.startAll();
+        cluster.runUntilQuiet();
+    }
+
+    int commits() {
+        return commits;
+    }
+
+    /** The first difference. A peer that is offline at the end comes back. */
+    Optional<Difference> play(List<Turn> turns) {
+        Stream<Turn> returns =
+                consortium.shapes().keySet().stream().map(peer -> new Turn(peer, Turn.Deed.ONLINE, List.of()));
+        try {
+            return Stream.concat(turns.stream(), returns)
+                    .map(this::take)
+                    .flatMap(Optional::stream)
+                    .findFirst();
+        } catch (AssertionError e) {
+            return Optional.of(new Difference("failure", Throwables.getStackTraceAsString(e)));
+        }
+    }
+
+    private Optional<Difference> take(Turn turn) {
+        return switch (turn.deed()) {
+            case COMMIT -> commit(turn.peer(), turn.acts());
+            case UNDO -> undo(turn.peer());
+            case OFFLINE -> model.offline() == null ? setOffline(turn.peer(), true) : Optional.empty();
+            case ONLINE -> turn.peer().equals(model.offline()) ? setOffline(turn.peer(), false) : Optional.empty();
+        };
+    }
+
+    private Optional<Difference> setOffline(String peer, boolean isOffline) {
+        cluster.host(peer).setOffline(isOffline);
+        model.setOffline(isOffline ? peer : null);
+        undoable.clear();
+        return compareAll();
+    }
+
+    private Optional<Difference> commit(String peer, List<Act> acts) {
+        if (waits(peer)) {
+            return Optional.empty();
+        }
+        Model before = model.copy();
+        Desk desk = desk(peer);
+        List<Edit> edits = new ArrayList<>();
+        for (Act act : acts) {
+            if (model.allows(peer, act) && !changesAnothersId(peer, act, desk)) {
+                edits.add(desk.spell(act, model.shownAt(peer), new Value.Int(ids++)));
+                model.take(peer, act);
+            }
+        }
+        if (edits.isEmpty()) {
+            return Optional.empty();
+        }
+        Outcome outcome = cluster.commit(peer, null, edits);
+        if (outcome instanceof Outcome.Committed answer) {
+            boolean takesAway = acts.stream()
+                    .anyMatch(
+                            act -> act.verb() == Act.Verb.DELETE || act.cells().containsValue(Value.NULL));
+            undoable.add(new Undoable(peer, answer.transaction(), before, takesAway));
+        }
+        return judge(outcome);
+    }
+
+    /** That would hide the row, and enter another. */
+    private boolean changesAnothersId(String peer, Act act, Desk desk) {
+        Register shown = model.shownAt(peer);
+        return act.verb() == Act.Verb.ID
+                && desk.id(act.row()).isReal()
+                && !Stream.concat(Stream.of(shown.row(act.row())), shown.childrenOf(act.row()))
+                        .allMatch(row -> row.author().equals(peer));
+    }
+
+    private Optional<Difference> undo(String peer) {
+        if (undoable.isEmpty() || !undoable.getLast().peer.equals(peer)) {
+            return Optional.empty();
+        }
+        Undoable last = undoable.getLast();
+        Outcome outcome = cluster.commit(peer, null, List.of(new Edit.Undo(last.transaction, null, List.of())));
+        boolean mayBeAccepted = last.takesAway && consortium.policy() == Consortium.Policy.ACCEPT_DELETES;
+        if (outcome instanceof Outcome.Refused refusal
+                && (mayBeAccepted || refusal.message().contains("left nothing to undo"))) {
+            undoable.clear();
+            return Optional.empty();
+        }
+        model = undoable.removeLast().before;
+        return judge(outcome);
+    }
+
+    private Optional<Difference> judge(Outcome outcome) {
+        commits++;
+        return outcome instanceof Outcome.Committed
+                ? compareAll()
+                : Optional.of(new Difference("refused", outcome.toString()));
+    }
+
+    private Optional<Difference> compareAll() {
+        cluster.runUntilQuiet();
+        return consortium.shapes().keySet().stream()
+                .filter(peer -> !waits(peer))
+                .map(this::compare)
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private boolean waits(String peer) {
+        return model.offline() != null
+                && holds(peer).stream().anyMatch(hold -> hold.reason().equals("waiting_for_peer"));
+    }
+
+    private List<Hold> holds(String peer) {
+        return cluster.host(peer).engine().held(null, 100);
+    }
+
+    private Optional<Difference> compare(String peer) {
+        if (!holds(peer).isEmpty()) {
+            Hold first = holds(peer).getFirst();
+            return Optional.of(new Difference("held as " + first.reason(), "at " + peer + ", " + first.message()));
+        }
+        Map<Name, Map<String, Value>> expected =
+                Maps.transformValues(model.shownAt(peer).rows(), Register.Row::cells);
+        Map<Name, Map<String, Value>> shown = desk(peer).cells();
+        for (Name name : Sets.union(expected.keySet(), shown.keySet())) {
+            if (!Objects.equals(expected.get(name), shown.get(name))) {
+                String kind = !shown.containsKey(name) ? "missing " : expected.containsKey(name) ? "wrong " : "extra ";
+                return Optional.of(new Difference(
+                        kind + name.kind(),
+                        "%s at %s has [%s ], and should have [%s ]"
+                                .formatted(
+                                        name.key(),
+                                        peer,
+                                        Act.text(shown.getOrDefault(name, Map.of())),
+                                        Act.text(expected.getOrDefault(name, Map.of())))));
+            }
+        }
+        // No mapping computes anything, so nothing is in dispute.
+        return cluster.host(peer).engine().status().stopped().stream()
+                .findFirst()
+                .map(mapping -> new Difference("stopped", mapping));
+    }
+
+    private Desk desk(String peer) {
+        return new Desk(cluster.host(peer).tables(), consortium.shape(peer));
+    }
+}

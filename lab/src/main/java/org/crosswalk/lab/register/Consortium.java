@@ -1,0 +1,127 @@
+package org.crosswalk.lab.register;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Campuses, and the links along which they send students, courses and exams. A laptop copies its campus's tables, ids and all. */
+record Consortium(SequencedMap<String, Shape> shapes, List<Link> links, Policy policy) {
+    record Link(String from, String to) {}
+
+    enum Policy {
+        PLAIN,
+        /** Every peer accepts the deletes of every other. */
+        ACCEPT_DELETES,
+        /** The first campus sends only the students that it has enrolled. */
+        VISITS
+    }
+
+    static final String LAPTOP = "laptop";
+
+    /** From such as {@code a natural, b serial}, {@code a<->b, b->c} and {@code plain}. */
+    static Consortium parse(String peers, String arrows, String policy) {
+        SequencedMap<String, Shape> shapes = new LinkedHashMap<>();
+        Splitter.on(", ")
+                .withKeyValueSeparator(' ')
+                .split(peers)
+                .forEach((peer, shape) -> shapes.put(peer, Shape.valueOf(shape.toUpperCase(Locale.ROOT))));
+        List<Link> links = new ArrayList<>();
+        for (String arrow : Splitter.on(", ").split(arrows)) {
+            List<String> ends = Splitter.onPattern("<?->").splitToList(arrow);
+            links.add(new Link(ends.getFirst(), ends.getLast()));
+            if (arrow.contains("<")) {
+                links.add(new Link(ends.getLast(), ends.getFirst()));
+            }
+        }
+        return new Consortium(shapes, links, Policy.valueOf(policy.toUpperCase(Locale.ROOT)));
+    }
+
+    Shape shape(String peer) {
+        return Objects.requireNonNull(shapes.get(peer), peer);
+    }
+
+    String home() {
+        return shapes.firstEntry().getKey();
+    }
+
+    boolean seesOnlyVisitors(String peer) {
+        return policy == Policy.VISITS
+                && !peer.equals(home())
+                && !(peer.equals(LAPTOP) && links.contains(new Link(home(), LAPTOP)));
+    }
+
+    /** The peers that this one's edits get to while another is offline, itself included. */
+    Set<String> reach(String peer, @Nullable String offline) {
+        Set<String> reached = new TreeSet<>(Set.of(peer));
+        for (int hop = 0; hop < shapes.size(); hop++) {
+            links.stream()
+                    .filter(link ->
+                            reached.contains(link.from) && !link.from.equals(offline) && !link.to.equals(offline))
+                    .forEach(link -> reached.add(link.to));
+        }
+        return reached;
+    }
+
+    /** The opening sentences of a scenario. */
+    List<String> setting() {
+        List<String> lines = new ArrayList<>();
+        shapes.forEach((peer, shape) -> {
+            lines.add("peer " + peer + ": " + shape.schema());
+            if (policy == Policy.ACCEPT_DELETES) {
+                lines.add(shapes.keySet().stream()
+                        .filter(other -> !other.equals(peer))
+                        .collect(Collectors.joining("\", \"", "trust at " + peer + ": accept_deletes = [\"", "\"]")));
+            }
+        });
+        if (shapes.containsKey(LAPTOP)) {
+            lines.add(LAPTOP + " is a laptop");
+        }
+        if (policy == Policy.VISITS) {
+            lines.add("peer %s: CREATE TABLE enrolment (%s, PRIMARY KEY (student));"
+                    .formatted(home(), shape(home()).reference(Kind.STUDENT)));
+        }
+        for (Link link : links) {
+            for (Kind kind : Kind.values()) {
+                lines.add("mapping %s_%s_%s: %s.".formatted(link.from, link.to, kind, rule(link, kind)));
+            }
+        }
+        return lines;
+    }
+
+    private String rule(Link link, Kind kind) {
+        Shape from = shape(link.from);
+        if (link.from.equals(LAPTOP) || link.to.equals(LAPTOP)) {
+            return from.atom(link.from, kind, "1", true) + " -> " + from.atom(link.to, kind, "1", true);
+        }
+        String guard = policy == Policy.VISITS && link.from.equals(home()) && kind != Kind.COURSE
+                ? ", %s.enrolment(student: %s)".formatted(link.from, from.variable(Kind.STUDENT, "1"))
+                : "";
+        return from.atoms(link.from, kind, "1") + guard + " -> "
+                + shape(link.to).atoms(link.to, kind, "2");
+    }
+
+    @Override
+    public String toString() {
+        List<String> arrows = new ArrayList<>();
+        for (Link link : links) {
+            arrows.add(
+                    arrows.remove(link.to + "->" + link.from)
+                            ? link.to + "<->" + link.from
+                            : link.from + "->" + link.to);
+        }
+        return "peers: %s\nlinks: %s\npolicy: %s"
+                .formatted(
+                        Joiner.on(", ").withKeyValueSeparator(' ').join(shapes),
+                        String.join(", ", arrows),
+                        policy.name().toLowerCase(Locale.ROOT));
+    }
+}

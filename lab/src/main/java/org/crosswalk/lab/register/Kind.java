@@ -1,0 +1,34 @@
+package org.crosswalk.lab.register;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import java.util.Locale;
+
+/** A table that every campus has. */
+enum Kind {
+    STUDENT(ImmutableList.of("no"), ImmutableList.of("name")),
+    COURSE(ImmutableList.of("code"), ImmutableList.of("title")),
+    EXAM(ImmutableList.of("student", "course"), ImmutableList.of("grade", "remark"));
+
+    static final List<Kind> PARENTS = List.of(STUDENT, COURSE);
+
+    /** The columns that say who a row is. */
+    final ImmutableList<String> naming;
+
+    final ImmutableList<String> cells;
+
+    Kind(ImmutableList<String> naming, ImmutableList<String> cells) {
+        this.naming = naming;
+        this.cells = cells;
+    }
+
+    /** Of a student or a course. */
+    String code() {
+        return naming.getFirst();
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

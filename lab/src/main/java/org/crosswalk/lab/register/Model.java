@@ -1,0 +1,133 @@
+package org.crosswalk.lab.register;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each peer is to show. While one is offline, each has a database of its own, and an edit goes to the row with the same tracer in the others. It
+ * leaves out the edits for which the promises allow a hold, or a difference between campuses.
+ */
+final class Model {
+    /** During an outage, a peer has given this name to a row or taken it away. */
+    private record Claim(String peer, Name name) {}
+
+    private final Consortium consortium;
+    private Register whole = Register.EMPTY;
+    private final Map<String, Register> known = new TreeMap<>();
+    private final List<Claim> claims = new ArrayList<>();
+    private @Nullable String offline;
+    private int tracers;
+
+    Model(Consortium consortium) {
+        this.consortium = consortium;
+    }
+
+    Model copy() {
+        Model copy = new Model(consortium);
+        copy.whole = whole;
+        copy.known.putAll(known);
+        copy.claims.addAll(claims);
+        copy.offline = offline;
+        copy.tracers = tracers;
+        return copy;
+    }
+
+    @Nullable
+    String offline() {
+        return offline;
+    }
+
+    /** With null, all are online. */
+    void setOffline(@Nullable String peer) {
+        offline = peer;
+        claims.clear();
+        known.clear();
+        if (peer != null) {
+            consortium.shapes().keySet().forEach(each -> known.put(each, whole));
+        }
+    }
+
+    Register shownAt(String peer) {
+        Register all = known.getOrDefault(peer, whole);
+        return consortium.seesOnlyVisitors(peer) ? all.visitors() : all;
+    }
+
+    boolean allows(String peer, Act act) {
+        return shownAt(peer).takes(act)
+                && (offline == null ? whole.takes(act) && countsEverywhere(peer, act) : allowsInOutage(peer, act));
+    }
+
+    /** A value may be set whatever has become of its row elsewhere. Names must mean the same on both sides. */
+    private boolean allowsInOutage(String peer, Act act) {
+        if (!consortium.reach(peer, offline).stream()
+                .allMatch(other -> consortium.reach(other, offline).contains(peer))) {
+            return false;
+        } else if (act.verb() == Act.Verb.SET) {
+            return !act.cells().containsValue(Value.NULL);
+        }
+        return claims.stream()
+                        .filter(claim -> !consortium.reach(claim.peer, offline).contains(peer))
+                        .noneMatch(claim -> Stream.of(act.row(), act.to())
+                                .anyMatch(name -> name.isOrIsUnder(claim.name) || claim.name.isOrIsUnder(name)))
+                && whole.takes(act)
+                && countsEverywhere(peer, act);
+    }
+
+    private boolean countsEverywhere(String peer, Act act) {
+        if (act.verb() == Act.Verb.ENTER) {
+            return act.row().kind() != Kind.STUDENT || !consortium.seesOnlyVisitors(peer);
+        }
+        boolean isAccepted = consortium.policy() == Consortium.Policy.ACCEPT_DELETES && offline == null;
+        boolean isOwn = whole.row(act.row()).author().equals(peer);
+        List<String> others = whole.childrenOf(act.row())
+                .map(Register.Row::author)
+                .filter(author -> !author.equals(peer))
+                .toList();
+        return switch (act.verb()) {
+            case SET ->
+                isAccepted
+                        || (isOwn && !whole.row(act.row()).isCorrected())
+                        || !act.cells().containsValue(Value.NULL);
+            case DELETE -> isAccepted || (isOwn && others.isEmpty());
+            case RENAME ->
+                act.row().kind() == Kind.EXAM
+                        ? isOwn
+                                || (consortium.shape(peer).hasId(Kind.EXAM)
+                                        && consortium.policy() != Consortium.Policy.VISITS)
+                        : isOwn
+                                && others.stream()
+                                        .allMatch(author -> consortium.shape(author).refersById
+                                                || consortium.links().contains(new Consortium.Link(peer, author)));
+            case ENROL ->
+                consortium.policy() == Consortium.Policy.VISITS
+                        && peer.equals(consortium.home())
+                        && isOwn
+                        && others.isEmpty();
+            case ID, ENTER -> consortium.shape(peer).hasId(act.row().kind());
+        };
+    }
+
+    /** Only if it {@link #allows} that. */
+    void take(String peer, Act act) {
+        tracers++;
+        int tracer = act.verb() == Act.Verb.SET ? shownAt(peer).row(act.row()).tracer() : tracers;
+        UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
+                ? register.after(act, peer, tracer)
+                : register.nameOf(tracer) instanceof Name name
+                        ? register.after(new Act(Act.Verb.SET, name, act.cells()), peer, tracer)
+                        : register;
+        whole = edit.apply(whole);
+        if (offline != null && act.verb() != Act.Verb.SET) {
+            claims.addAll(List.of(new Claim(peer, act.row()), new Claim(peer, act.to())));
+        }
+        consortium
+                .reach(peer, offline)
+                .forEach(other -> known.computeIfPresent(other, (_, register) -> edit.apply(register)));
+    }
+}

@@ -1,0 +1,68 @@
+package org.crosswalk.lab.register;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "one-database",
+        description = "Compares campuses of different shapes with one plain database that took the same edits.")
+public final class OneDatabaseCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "HISTORY", description = "Files such as those in lab/histories, in place of random ones.")
+    private List<Path> files = new ArrayList<>();
+
+    @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private Mix mix = Mix.KEYS;
+
+    @Option(names = "--seeds", paramLabel = "N", description = "How many (default: ${DEFAULT-VALUE}).")
+    private int seeds = 100;
+
+    @Option(names = "--seed", paramLabel = "FIRST", description = "The first seed (default: ${DEFAULT-VALUE}).")
+    private long firstSeed;
+
+    @Option(
+            names = "--show",
+            paramLabel = "N",
+            description = "Shrink and print the first N failures (default: ${DEFAULT-VALUE}).")
+    private int show = 1;
+
+    @Override
+    public Integer call() throws IOException {
+        int failed = files.isEmpty() ? report(mix.name(), seed -> RandomHistory.of(mix, seed)) : 0;
+        for (Path file : files) {
+            History history = History.parse(Files.readString(file));
+            failed += report(file.toString(), _ -> history);
+        }
+        return failed == 0 ? 0 : 1;
+    }
+
+    private int report(String title, LongFunction<History> histories) {
+        List<Failure> failures = LongStream.range(firstSeed, firstSeed + seeds)
+                .parallel()
+                .mapToObj(seed -> Failure.of(histories.apply(seed), seed))
+                .flatMap(Optional::stream)
+                .toList();
+        System.out.printf("%s: %d of %d seeds differ%n", title, failures.size(), seeds);
+        failures.stream()
+                .collect(Collectors.groupingBy(
+                        failure -> failure.difference().kind(),
+                        TreeMap::new,
+                        Collectors.mapping(Failure::seed, Collectors.toList())))
+                .forEach((kind, some) -> System.out.println("  " + kind + ": " + some));
+        failures.subList(0, Math.min(show, failures.size())).parallelStream()
+                .map(Failure::shrunk)
+                .forEachOrdered(System.out::println);
+        return failures.size();
+    }
+}

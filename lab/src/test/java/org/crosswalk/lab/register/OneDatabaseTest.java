@@ -1,0 +1,58 @@
+package org.crosswalk.lab.register;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class OneDatabaseTest {
+    private static final int RANDOM_HISTORIES = 60;
+    private static final int DELAYS = 3;
+
+    static List<Path> histories() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("histories"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    /** One with a line {@code # known gap: KIND} must differ in that way, so the line goes with the fix. */
+    @ParameterizedTest
+    @MethodSource("histories")
+    void aKeptHistoryEndsAsInOneDatabase(Path file) throws IOException {
+        String text = Files.readString(file);
+        History history = History.parse(text);
+        for (long seed = 0; seed < DELAYS; seed++) {
+            Comparison comparison = new Comparison(history.consortium(), seed);
+
+            Optional<Difference> difference = comparison.play(history.turns());
+
+            if (text.contains("# known gap: ")) {
+                assertThat(text)
+                        .contains("# known gap: " + difference.orElseThrow().kind());
+            } else {
+                assertThat(difference).isEmpty();
+                assertThat(history.turns())
+                        .as("the transactions, of which the model must allow each")
+                        .filteredOn(turn -> turn.deed() == Turn.Deed.COMMIT || turn.deed() == Turn.Deed.UNDO)
+                        .hasSize(comparison.commits());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Mix.class)
+    void soDoRandomOnes(Mix mix) {
+        assertThat(LongStream.range(0, RANDOM_HISTORIES)
+                        .mapToObj(seed -> Failure.of(RandomHistory.of(mix, seed), seed))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+}
