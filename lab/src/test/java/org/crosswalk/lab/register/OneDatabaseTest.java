@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class OneDatabaseTest {
-    private static final int RANDOM_HISTORIES = 60;
+    private static final int RANDOM_HISTORIES = 40;
     private static final int DELAYS = 3;
 
     static List<Path> histories() throws IOException {

@@ -85,7 +85,9 @@ final class Destination {
                 && !target.gathers
                 && Derivation.hasBeenThere(target, witness)
                 && target.identity.stream().anyMatch(this::isCorrectedKey)
-                && target.identity.stream().noneMatch(this::isMerger);
+                && target.identity.stream().noneMatch(this::isMerger)
+                && (home.birth().origin() == target.peer
+                        || target.identity.stream().anyMatch(this::isCorrectedInTheRow));
     }
 
     /** Whether a parent has been given the name of another. Its child may then become one with that one's, and could not keep its home moved. */
@@ -100,6 +102,13 @@ final class Destination {
                                         && other.age().isBefore(name.getFirst().age())
                                         && other.author().origin()
                                                 != name.getFirst().author().origin()));
+    }
+
+    /** Whether the row itself has been corrected in what gives this column, and not only the name of a parent. */
+    boolean isCorrectedInTheRow(int column) {
+        return target.formulas[column].reads().stream()
+                .anyMatch(spot -> spot.atom() == target.anchor
+                        && derivation.read(spot).getFirst().isCorrection());
     }
 
     /** Its home is then stored under another key than it shows. */

@@ -62,7 +62,11 @@ final class News {
         }
         if (maySendKey && isReturn && destination.movesHome()) {
             sendKey(to);
-        } else if (!isReturn && ghost == null && target.canMove && atlas.isCyclic(rule)) {
+        } else if (!isReturn
+                && ghost == null
+                && target.canMove
+                && atlas.isCyclic(rule)
+                && !derivation.row(target.anchor).rel().isParent) {
             passKeyOn(to);
         }
         return said;
@@ -146,6 +150,7 @@ final class News {
             if (formula.place() == target.place()
                     && translation.identity(column).cell() instanceof Cell key
                     && key.isCorrection()
+                    && destination.isCorrectedInTheRow(column)
                     && !destination.isOnlyRenamed(formula)) {
                 say(to, formula, new ArrayList<>(List.of(key)));
             }
