@@ -85,23 +85,8 @@ final class Destination {
                 && !target.gathers
                 && Derivation.hasBeenThere(target, witness)
                 && target.identity.stream().anyMatch(this::isCorrectedKey)
-                && target.identity.stream().noneMatch(this::isMerger)
                 && (home.birth().origin() == target.peer
                         || target.identity.stream().anyMatch(this::isCorrectedInTheRow));
-    }
-
-    /** Whether a parent has been given the name of another. Its child may then become one with that one's, and could not keep its home moved. */
-    private boolean isMerger(int column) {
-        return target.formulas[column].operands().stream()
-                .filter(spot -> spot.atom() != target.anchor)
-                .map(derivation::read)
-                .anyMatch(name -> name.getFirst().verb() == Cell.Verb.UPDATE
-                        && name.stream()
-                                .anyMatch(other -> other.value()
-                                                .equals(name.getFirst().value())
-                                        && other.age().isBefore(name.getFirst().age())
-                                        && other.author().origin()
-                                                != name.getFirst().author().origin()));
     }
 
     /** Whether the row itself has been corrected in what gives this column, and not only the name of a parent. */

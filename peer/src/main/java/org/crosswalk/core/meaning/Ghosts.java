@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Spot;
@@ -114,10 +115,19 @@ final class Ghosts {
                             || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
                 return null;
             } else if (current != null) {
-                rows[atom] = then.resolved(lessUndone(rows[atom], current));
+                rows[atom] = then.resolved(asRenamed(lessUndone(rows[atom], current), current, ghost));
             }
         }
         return speaker.lapses.isRecalling() && isWithdrawn(now, match, target) ? null : match.seenAs(rows);
+    }
+
+    /** A child may have left because its home has followed a name that its parent got here. It must go on giving that reason, or it would come back. */
+    private static Image asRenamed(Image parent, Image current, Life ghost) {
+        int[] renamed = Arrays.stream(Objects.requireNonNullElse(parent.rel().naming, new int[0]))
+                .filter(column -> current.winner(column).age().equals(ghost.left)
+                        && current.winner(column).route().size() == 1)
+                .toArray();
+        return renamed.length == 0 || ghost.isDead || ghost.isDeleted ? parent : parent.withCellsOf(current, renamed);
     }
 
     /** Whether a filter rejects it now, and neither the old value nor the new has come from the target. So a mark that is a draft again leaves home. */

@@ -281,7 +281,7 @@ final class News {
      * for echoes, and those of own rows that are gone.
      */
     private boolean isKept(Cell cell, Target.Formula formula) {
-        if (cell.isCorrection() || ghost == null) {
+        if (cell.isCorrection() || ghost == null || formula.place() == target.place()) {
             return true;
         }
 
