@@ -101,8 +101,12 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
         return new Excuse(edit, removal.rel.index, removal.head, DENIAL, 0, via);
     }
 
+    public boolean isDenial() {
+        return kind == DENIAL;
+    }
+
     public boolean denies(Excuse other) {
-        return kind == DENIAL && table == other.table && via == other.via;
+        return isDenial() && table == other.table && via == other.via;
     }
 
     public boolean hasWritten(int column) {

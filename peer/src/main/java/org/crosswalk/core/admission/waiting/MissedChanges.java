@@ -99,9 +99,20 @@ final class MissedChanges {
                 lacking.add(place);
             }
         }
+        if (lacking.stream().anyMatch(place -> takesBackACorrection(notice, place))) {
+            return true;
+        }
         return !lacking.isEmpty()
                 && reach.of(notice.head(), kind, effect.route())
                         .anyMatch(place -> lacking.contains(place) && !facts.isInGhost(wave, notice.birth(), place));
+    }
+
+    /** Unlike other values, a correction also goes back to the tables that it has been in. So does its undo. */
+    private boolean takesBackACorrection(Notice notice, Place place) {
+        return notice.birth().isSome()
+                && notice.birth().origin() != wave.origin()
+                && excusesByEdit.getOrDefault(Excuse.ofEdit(notice.edit()), List.of()).stream()
+                        .anyMatch(excuse -> excuse.isDenial() && excuse.table() == place.table());
     }
 
     private boolean isGuardOpen(int subject) {
