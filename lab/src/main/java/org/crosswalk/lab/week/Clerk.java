@@ -138,7 +138,6 @@ final class Clerk {
         Grade grade = restedGrade(student);
         if (grade != null
                 && !grade.stays
-                && student.restsUntil <= second
                 && student.liveGrades().stream()
                                 .filter(other -> !other.onItsWay)
                                 .count()
@@ -166,7 +165,7 @@ final class Clerk {
         Route longer = registers.routes.extend(student.route, random);
         if (longer.size() > student.route.size() && student.grades.stream().allMatch(grade -> grade.held == null)) {
             registers.enrol(student, longer);
-            student.restsUntil = registers.mustEveryEditShow ? second + REST_SECONDS : 0;
+            transaction.beginVisit(student, longer.at(longer.size() - 1));
             transaction.add(Kind.ENROLMENT, enrolment(student, longer.size() - 1), student);
         }
     }

@@ -21,6 +21,7 @@ final class Flight {
     Flight loser;
 
     private final List<Transaction.Effect> effects;
+    private final List<NewVisit> newVisits;
     private final long dueNanos;
     private final long answeredNanos;
     private final int[] registries;
@@ -35,6 +36,7 @@ final class Flight {
         origin = transaction.origin.index();
         heldAt = transaction.heldAt;
         effects = transaction.effects;
+        newVisits = transaction.newVisits;
         BitSet all = new BitSet();
         for (Transaction.Effect effect : effects) {
             for (int place = 0; place < effect.reach().size(); place++) {
@@ -56,6 +58,7 @@ final class Flight {
         }
         stoppedNanos[index] = nanos;
         running--;
+        newVisits.stream().filter(visit -> visit.campus == campus).forEach(visit -> visit.noteShown(nanos));
         return true;
     }
 
@@ -96,6 +99,15 @@ final class Flight {
                 .map(effect -> effect.kind().label)
                 .distinct()
                 .toList();
+    }
+
+    /** Whether all that it has for this registry is to delete exams of students who had not come there when it was due. */
+    boolean mayHaveNothingFor(int campus) {
+        return effects.stream()
+                .filter(effect -> effect.reach().includes(campus))
+                .allMatch(effect -> effect.kind() == Kind.DELETE
+                        && effect.newVisits().stream()
+                                .anyMatch(visit -> visit.campus == campus && visit.showedAfter(dueNanos)));
     }
 
     /** Whether some edit's way to this registry leads through a campus that is down. */

@@ -42,7 +42,7 @@ final class LiveRun {
         this.options = options;
         this.report = report;
         registers.runs++;
-        registers.mustEveryEditShow = !options.audit;
+
         random = new SplittableRandom(registers.plan.seed() + registers.runs).split();
         traffic = new Traffic(registers, options.fanOutRows, random);
         readers = new Readers(registers, peers);

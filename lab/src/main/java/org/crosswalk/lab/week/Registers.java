@@ -25,9 +25,6 @@ final class Registers {
     /** How many runs these registers have been through. */
     int runs;
 
-    /** Without an audit, an edit that rightly has nothing to show at a registry cannot be told from a lost one. */
-    boolean mustEveryEditShow;
-
     private final List<Student> students = new ArrayList<>();
     private final List<List<Student>> own = new ArrayList<>();
     private final List<List<Student>> visitors = new ArrayList<>();

@@ -18,8 +18,7 @@ final class Student {
     /** The route is newer than this run's start, so the registries on it may not have the student yet. */
     boolean moved;
 
-    /** The second of this run until which her grades may be on their way to a new registry, and none is deleted. */
-    int restsUntil;
+    List<NewVisit> newVisits = List.of();
 
     /** A second campus restates the name and faculty during this run, so home leaves them alone. */
     boolean restated;

@@ -111,8 +111,8 @@ final class Tracker {
     }
 
     /**
-     * Stops all clocks. A delivery that is still awaited is excused if a campus on its way is down, or if the registry
-     * says that it holds it. Any other is infinitely late.
+     * Stops all clocks. A delivery that is still awaited is excused if a campus on its way is down, if the registry
+     * says that it holds it, or if it only deletes what the registry may never have had. Any other is infinitely late.
      */
     synchronized Verdict finish(BitSet down, IntFunction<Set<String>> heldAt, Consortium consortium) {
         over = true;
@@ -127,6 +127,8 @@ final class Tracker {
                     flight.excuse(campus);
                 } else if (heldAt.apply(campus).contains(id)) {
                     heldNeedlessly++;
+                    flight.excuse(campus);
+                } else if (flight.mayHaveNothingFor(campus)) {
                     flight.excuse(campus);
                 } else {
                     lost.add(new Lost(id, consortium.campus(campus), flight.kindsFor(campus)));

@@ -5,13 +5,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction as a clerk writes it, with what the model expects of it. */
 final class Transaction {
     record Answer(String transaction, String stamp) {}
 
-    record Effect(Kind kind, Reach reach) {}
+    /** @param newVisits of its student, so far */
+    record Effect(Kind kind, Reach reach, List<NewVisit> newVisits) {}
 
     final Campus origin;
     final List<Edit> edits = new ArrayList<>();
@@ -24,6 +26,9 @@ final class Transaction {
 
     /** Likewise after the earlier ones about these entries of the catalogue. */
     final List<Integer> programmes = new ArrayList<>(0);
+
+    /** Those that it begins. */
+    final List<NewVisit> newVisits = new ArrayList<>(0);
 
     /** The campuses that rightly hold it. */
     final BitSet heldAt = new BitSet(0);
@@ -52,9 +57,19 @@ final class Transaction {
         this.origin = origin;
     }
 
+    void beginVisit(Student student, Campus host) {
+        newVisits.add(new NewVisit(host.index()));
+        student.newVisits = Stream.concat(student.newVisits.stream(), Stream.of(newVisits.getLast()))
+                .toList();
+    }
+
     void add(Kind kind, Edit edit, Reach reach) {
+        add(edit, new Effect(kind, reach, List.of()));
+    }
+
+    void add(Edit edit, Effect effect) {
         edits.add(edit);
-        effects.add(new Effect(kind, reach));
+        effects.add(effect);
         if (edit.key() != null && edit.key().get("id") instanceof Lookup lookup) {
             lookups.add(lookup);
         }
@@ -62,7 +77,7 @@ final class Transaction {
 
     /** Adds an edit at the student's home. */
     void add(Kind kind, Edit edit, Student student) {
-        add(kind, edit, student.route.reachFrom(Route.HOME));
+        add(edit, new Effect(kind, student.route.reachFrom(Route.HOME), student.newVisits));
         students.add(student);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,29 @@ class TrackerTest {
         assertThat(tracker.finish(new BitSet(), _ -> Set.of(), consortium).lost())
                 .hasSize(1);
         assertThat(lane.shown.percentileMs(99)).isInfinite();
+    }
+
+    @Test
+    void aDeleteNeedsNoStepOnlyIfItOvertakesItsStudentsEnrolment() {
+        NewVisit visit = new NewVisit(far);
+        Transaction enrolment = correction(0, null);
+        enrolment.newVisits.add(visit);
+        answer(enrolment, "enrolment", "1", 10);
+        tracker.shown("enrolment", near, 20 * MS);
+        tracker.shown("enrolment", far, 50 * MS);
+        for (int dueMs : List.of(40, 60)) {
+            Transaction delete = new Transaction(route.at(0));
+            delete.add(
+                    Edit.delete("exam", Map.of()),
+                    new Transaction.Effect(Kind.DELETE, route.reachFrom(0), List.of(visit)));
+            delete.dueNanos = dueMs * MS;
+            answer(delete, "at " + dueMs, "2", dueMs);
+            tracker.shown("at " + dueMs, near, 70 * MS);
+        }
+
+        assertThat(tracker.finish(new BitSet(), _ -> Set.of(), consortium).lost())
+                .map(Tracker.Lost::transaction)
+                .containsExactly("at 60");
     }
 
     @Test
