@@ -77,11 +77,11 @@ public final class EditRunner {
         change(draft, null);
     }
 
-    /** The row that an author has known for a while, which may be an own one that is held by now. */
+    /** The row that an author has known for a while, which may be held by now. */
     @Nullable
     Image recall(Edit.Expect expect) {
         Rel rel = plan.rel(expect.table().name());
-        Draft draft = findEvenIfHeld(rel, expect.key());
+        Draft draft = findEvenIfHeld(rel, expect.key(), true);
         if (draft == null) {
             return null;
         }
@@ -89,12 +89,12 @@ public final class EditRunner {
         return draft.base;
     }
 
-    private @Nullable Draft findEvenIfHeld(Rel rel, List<Value> key) {
+    private @Nullable Draft findEvenIfHeld(Rel rel, List<Value> key, boolean orDerived) {
         Draft draft = find(rel, key);
         if (draft == null
                 && shown.row(rel, key) == null
                 && all.row(rel, key) instanceof Image held
-                && held.own() != null) {
+                && (orDerived || held.own() != null)) {
             drafts.open(held).isHeld = true;
             return find(rel, key);
         }
@@ -197,7 +197,7 @@ public final class EditRunner {
     /** It also corrects an own row that is held. */
     private void upsert(Rel rel, Map<Integer, Value> cells) {
         List<Value> key = pick(widen(rel, cells), rel.key);
-        if (findEvenIfHeld(rel, key) instanceof Draft draft) {
+        if (findEvenIfHeld(rel, key, false) instanceof Draft draft) {
             permission.toUpdate(rel, draft.values, draft.values, cells.keySet());
             Image unhidden = all.row(rel, key);
             cells.forEach((column, value) ->

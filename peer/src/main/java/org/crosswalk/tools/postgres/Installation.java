@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.Set;
 import com.google.common.collect.Ordering;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -59,8 +60,11 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
                 .isEmpty()) {
             session.run("CREATE PUBLICATION crosswalk WITH (publish_via_partition_root)");
         }
-        session.run("ALTER PUBLICATION crosswalk SET TABLE "
-                + tables.values().stream().map(SharedTable::name).collect(Collectors.joining(", ")));
+        Set<String> names = tables.values().stream().map(SharedTable::name).collect(Collectors.toSet());
+        // It would wait for any VACUUM or CREATE INDEX.
+        if (!names.equals(Set.copyOf(session.texts("SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = 'crosswalk'")))) {
+            session.run("ALTER PUBLICATION crosswalk SET TABLE " + String.join(", ", names));
+        }
         if (session.texts(
                         "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot FROM pg_publication WHERE pubname = 'crosswalk'")
                 .contains("f")) {

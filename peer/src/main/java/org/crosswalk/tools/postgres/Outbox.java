@@ -159,7 +159,7 @@ record Outbox(Session session, Installation installation) {
                   (SELECT min(round) FROM kept WHERE since > now() - interval '7 days'), (SELECT round FROM crosswalk.state))
                   RETURNING sent, transaction)
                 UPDATE crosswalk.state SET last_dropped = transaction
-                FROM (SELECT transaction FROM gone WHERE transaction LIKE '%:%' ORDER BY sent DESC LIMIT 1) g""", kept);
+                FROM (SELECT transaction FROM gone WHERE transaction LIKE '%:%' ORDER BY split_part(transaction, ':', 2)::numeric DESC LIMIT 1) g""", kept);
     }
 
     /** Keeps the values of those changes that found their rows deleted, and tells whether they have any. */

@@ -157,7 +157,7 @@ final class PeerWriter {
                 return new Answer(
                         list.isEmpty()
                                 ? Outbox.NO_TRANSACTION
-                                : commit(id, tried.getFirst().isFill(), step, list),
+                                : commit(id, tried.getFirst().isFill(), orphans.isEmpty(), step, list),
                         Optional.empty(),
                         false);
             } catch (ApiException e) {
@@ -185,12 +185,13 @@ final class PeerWriter {
         }
     }
 
-    private String commit(UUID id, boolean isFill, @Nullable Long step, List<Edit> edits) throws IOException {
+    /** A hold may bring back rows that are gone, so only a commit that has all its edits may lead to one. */
+ private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, List<Edit> edits) throws IOException {
         return post(
                 remote,
                 id.toString(),
                 isFill ? "ids from PostgreSQL" : null,
-                new Edit.Terms(!isFill, isInParts ? true : null, step),
+                new Edit.Terms(isWhole && !isFill, isInParts ? true : null, step),
                 edits);
     }
 

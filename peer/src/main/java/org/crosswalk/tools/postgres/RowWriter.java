@@ -67,7 +67,7 @@ final class RowWriter implements RefusedTransactions.Side {
 
     /** For the differences that a comparison has found, which may take a row with a new key for two. */
     Optional<String> applyCompared(Changes arrival) throws SQLException, IOException {
-        return apply(arrival, true);
+        return apply(unshared.withReplacements(arrival), true);
     }
 
     /** Once the rows are locked and the log is read to its end, they are equal to their bases. */

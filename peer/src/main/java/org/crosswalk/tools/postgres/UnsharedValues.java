@@ -46,6 +46,34 @@ final class UnsharedValues {
         }
     }
 
+    /** A comparison takes a later row under a key for an update, which would leave it the unshared columns of the earlier one. */
+    Changes withReplacements(Changes compared) throws IOException {
+        List<RowChange> changes = new ArrayList<>();
+        for (RowChange change : compared.list()) {
+            if (change.staysPut() && columns.containsKey(change.shared().oid()) && isOfAnEarlierRow(change, Objects.requireNonNull(change.before()))) {
+                changes.add(change.with(change.before(), null));
+                changes.add(change.with(null, change.after()));
+            } else {
+                changes.add(change);
+            }
+        }
+        return Changes.of(changes);
+    }
+
+    /** Whether the key has been empty at the peer, and has not had one of the row's values since. */
+    private boolean isOfAnEarlierRow(RowChange update, List<Value> row) throws IOException {
+        List<Integer> telling = update.changedColumns().stream().filter(i -> row.get(i).isReal() && update.shared().tellsRowsApart(i, row.get(i))).toList();
+        List<Integer> unseen = new ArrayList<>();
+        for (PeerRows.Past past : telling.isEmpty() ? List.<PeerRows.Past>of() : new PeerRows(remote).history(update.shared(), update.key())) {
+            if (past.change().after() instanceof List<Value> had && update.key().equals(past.change().newKey())) {
+                unseen.removeIf(i -> had.get(i).equals(row.get(i)));
+            } else if (update.key().equals(past.change().oldKey())) {
+                unseen = new ArrayList<>(telling);
+            }
+        }
+        return !unseen.isEmpty();
+    }
+
     /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too. */
     void save(SharedTable shared, List<RowChange> changes, boolean isCompared) throws SQLException, IOException {
         List<RowChange> removals =

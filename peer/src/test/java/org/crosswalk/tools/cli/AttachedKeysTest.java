@@ -1,5 +1,6 @@
 package org.crosswalk.tools.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -214,9 +215,7 @@ class AttachedKeysTest extends WithLikeCampuses {
     void attachingAgainEntersOnlyWhatTheApplicationsWrote() throws Exception {
         south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob'), ('S3', 'Cy')");
         attach("north");
-        stopAttach("north");
-        registry.ok(
-                "attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
+        assertThat(detach().exitCode()).isZero();
         south("UPDATE guest SET name = 'Anna' WHERE number = 'S1'; DELETE FROM guest WHERE number = 'S3'");
         north(
                 "UPDATE guest SET by_north = 'late' WHERE number = 'S1'; INSERT INTO guest (number, name) VALUES ('S4', 'Di')");
@@ -226,4 +225,49 @@ class AttachedKeysTest extends WithLikeCampuses {
 
         awaitAtBoth(GUESTS, "S1|Anna|late|", "S4|Di||");
     }
+
+    @Test
+    void aLaterRowGetsNoUnsharedColumnsAfterALongStop() throws Exception {
+south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Cy')");
+attach("north");
+north("UPDATE guest SET remark = 'of ' || name");
+stopForLong();
+
+south("DELETE FROM guest WHERE number = 'S1'");
+south("INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); UPDATE guest SET name = 'Cyd' WHERE number = 'S2'");
+attach("north");
+
+assertThat(north("SELECT name, remark FROM guest ORDER BY 1; SELECT cells ->> 'remark' FROM crosswalk.set_aside")).isEqualTo("Bob|\nCyd|of Cy\nof Ann");
+}
+
+    @Test
+@ExpectedToFail("without the peer's stream, nothing pairs a row whose only name is its key")
+    void aKeyThatIsCorrectedDuringALongStopKeepsUnsharedColumns() throws Exception {
+south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+attach("north");
+north("UPDATE guest SET remark = 'of Ann'");
+stopForLong();
+
+south("UPDATE guest SET number = 'S7'");
+attach("north");
+
+assertThat(north("SELECT number, remark FROM guest")).isEqualTo("S7|of Ann");
+}
+
+    @Test
+@ExpectedToFail("without the log, nothing pairs a row whose only name is its key")
+    void aKeyThatPassesOnWithoutTheLogTakesNoEditsAlong() throws Exception {
+north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+attach("north");
+awaitAtPeer("south", "SELECT name FROM guest", "Ann");
+south("UPDATE guest SET by_south = 'on Ann'");
+stopAttach("north");
+
+north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
+north("UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+attach("north");
+
+registry.ok("wait");
+assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", "S7,Ann,,on Ann");
+}
 }

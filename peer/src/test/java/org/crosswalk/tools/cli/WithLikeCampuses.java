@@ -43,6 +43,17 @@ abstract class WithLikeCampuses extends WithTwoDatabases {
         awaitRows("north", query, rows);
     }
 
+    /** The peer answers 410 for this place, as it does for one that is long past. */
+    void stopForLong() throws Exception {
+        stopAttach("north");
+        north("UPDATE crosswalk.state SET event = '0-0'");
+    }
+
+    Registry.Outcome detach() throws Exception {
+        stopAttach("north");
+        return registry.run("attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
+    }
+
     void awaitHeld(int count) throws Exception {
         awaitRows("north", "SELECT count(*) FROM crosswalk.held", String.valueOf(count));
     }
