@@ -304,8 +304,15 @@ public final class EditRunner {
         if (child.isRecognised && child.seen != null && child.seen.keySet().containsAll(declared.columns())) {
             return;
         }
-        Table.Action onUpdate = child.isRecognised && parent.isRecognised ? Table.Action.CASCADE : declared.onUpdate();
-        Table.Action action = parent.isDeleted ? declared.onDelete() : onUpdate;
+        Table.ForeignKey rule = child.isRecognised && parent.isRecognised
+                ? new Table.ForeignKey(
+                        declared.columns(),
+                        declared.parent(),
+                        declared.parentColumns(),
+                        declared.onDelete(),
+                        Table.Action.CASCADE)
+                : declared;
+        Table.Action action = parent.isDeleted ? rule.onDelete() : rule.onUpdate();
         int[] columns = reference.child().columns();
         List<Value> spelled = pick(child.spelled, columns);
         List<Value> old = pick(child.values, columns);
@@ -354,7 +361,7 @@ public final class EditRunner {
                         .toArray();
                 update(
                         child,
-                        declared.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)),
+                        rule.cellsOfChild(child.rel.table, parent.isDeleted ? null : List.of(parent.values)),
                         action == Table.Action.CASCADE && !parent.isTakenOver() ? unedited : new int[0]);
                 child.respelled.set(columns[0], isSameChoice);
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);

@@ -126,8 +126,10 @@ public record Attachment(Database database, Path network, String peer, Progress 
             Arrivals arrivals = new Arrivals(outbox, feed, lanes, toPeer, toDatabase);
             arrivals.resume();
             new PeerLosses(remote.client()).makeGood(outbox);
-            new Sequences(session, installation, remote).catchUp(reporter);
+
             Sender sender = new Sender(outbox, toPeer, heldCommits, new OldNews(outbox, remote), reporter);
+            sender.send();
+            new Sequences(session, installation, remote, heldCommits.all()).catchUp(reporter);
             for (boolean wasEqual = false; ; ) {
                 Instant start = Instant.now();
                 Stopwatch round = Stopwatch.createStarted();

@@ -44,14 +44,19 @@ final class Capture implements Lane {
         } else if (!hasLog || !shape.contains(installation.shape().rows())) {
             reporter.note("All rows will be compared, since the log "
                     + (hasLog ? "does not tell all that has become of them." : "is lost."));
-            compare(hasLog && noteTruncations() ? Outbox.Source.APPLICATIONS : Outbox.Source.LOST_LOG, reporter);
+            compare(hasLog && salvageTheLog() ? Outbox.Source.APPLICATIONS : Outbox.Source.LOST_LOG, reporter);
         }
     }
 
-    /** Tells whether the log can be read, which it cannot if the publication was dropped. */
-    private boolean noteTruncations() throws SQLException {
+    /** Takes what commits it can, and notes the tables that were truncated after those. Tells whether the log can be read, which it cannot if the publication was dropped. */
+    private boolean salvageTheLog() throws SQLException {
         Set<Long> tables;
         try {
+            takeWhileItFits(mark());
+            if (!slot.resume(Long.parseLong(
+                    session.texts("SELECT lsn FROM crosswalk.state").getFirst()))) {
+                return false;
+            }
             tables = slot.truncatedBefore(mark());
         } catch (SQLException e) {
             if (!"42704".equals(e.getSQLState())) {
@@ -62,6 +67,26 @@ final class Capture implements Lane {
         session.run("UPDATE crosswalk.state SET truncated = truncated || ?::bigint[]", (Object)
                 tables.toArray(Long[]::new));
         return true;
+    }
+
+    /**
+     * Only the log can tell a corrected name from another row. These commits may have done more than it tells, so other campuses show them
+     * together with the comparison. It says nothing of what is done to partitions, whose keys may therefore be other rows' by now.
+     */
+    private void takeWhileItFits(String mark) throws SQLException {
+        try {
+            while (slot.next(mark) instanceof Slot.Commit commit
+                    && commit.writes().stream()
+                            .noneMatch(write -> write.shared().isPartitioned())) {
+                if (!commit.writes().isEmpty()) {
+                    var _ = store(List.of(commit));
+                    outbox.setInParts(true);
+                    session.commit();
+                }
+            }
+        } catch (Slot.GapException _) {
+            session.rollback();
+        }
     }
 
     private void compare(Outbox.Source source, Reporter reporter)

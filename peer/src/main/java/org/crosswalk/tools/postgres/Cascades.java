@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Cascades {
     private record Parent(String table, List<Integer> columns, List<Value> values) {}
 
-    /** What each parent's values have become, where they have changed. */
+    /** What each parent's values have become, where they have changed. One that is deleted has none. */
     private final Map<Parent, List<Value>> successors = new HashMap<>();
 
     Cascades(Changes commit, Installation installation) {
@@ -28,12 +28,12 @@ final class Cascades {
         for (RowChange change : commit.list()) {
             for (Parent kind : byTable.get(change.key().table())) {
                 if (change.before() != null
-                        && change.after() != null
                         && !change.isFill()
-                        && !SharedTable.agree(change.before(), change.after(), kind.columns)) {
+                        && (change.after() == null
+                                || !SharedTable.agree(change.before(), change.after(), kind.columns))) {
                     successors.put(
                             new Parent(kind.table, kind.columns, SharedTable.pick(change.before(), kind.columns)),
-                            SharedTable.pick(change.after(), kind.columns));
+                            change.after() == null ? List.of() : SharedTable.pick(change.after(), kind.columns));
                 }
             }
         }

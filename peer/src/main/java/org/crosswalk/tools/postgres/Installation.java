@@ -1,12 +1,12 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.Set;
 import com.google.common.collect.Ordering;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;
@@ -62,7 +62,10 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         }
         Set<String> names = tables.values().stream().map(SharedTable::name).collect(Collectors.toSet());
         // It would wait for any VACUUM or CREATE INDEX.
-        if (!names.equals(Set.copyOf(session.texts("SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = 'crosswalk'")))) {
+        if (!names.equals(
+                Set.copyOf(
+                        session.texts(
+                                "SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = 'crosswalk'")))) {
             session.run("ALTER PUBLICATION crosswalk SET TABLE " + String.join(", ", names));
         }
         if (session.texts(

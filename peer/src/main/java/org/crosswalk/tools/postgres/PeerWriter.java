@@ -186,7 +186,8 @@ final class PeerWriter {
     }
 
     /** A hold may bring back rows that are gone, so only a commit that has all its edits may lead to one. */
- private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, List<Edit> edits) throws IOException {
+    private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, List<Edit> edits)
+            throws IOException {
         return post(
                 remote,
                 id.toString(),

@@ -13,8 +13,11 @@ import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Moves a sequence that a restore or a failover has set back past the ids that it has given, of which only the peer still knows. */
-record Sequences(Session session, Installation installation, RemoteTables remote) {
+/**
+ * Moves a sequence that a restore or a failover has set back past the ids that it has given, of which only the peer still knows. Each commit
+ * in the base must have been sent or held.
+ */
+record Sequences(Session session, Installation installation, RemoteTables remote, Changes heldCommits) {
     private static final Pattern NEXTVAL = Pattern.compile("nextval\\(('(?:[^']|'')+')(?:::regclass)?\\)");
 
     /** The peer's own ids lie above. */
@@ -40,8 +43,7 @@ record Sequences(Session session, Installation installation, RemoteTables remote
                 SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart - 1), least(seqmax - 1, ?) FROM pg_sequence
                 WHERE seqrelid = %s AND seqincrement = 1 AND has_sequence_privilege(seqrelid, 'UPDATE')""".formatted(sequence), MOST)) {
             if (lastGiven(shared, column, Long.parseLong(range.get(0)), Long.parseLong(range.get(1)))
-                            instanceof RowKey key
-                    && session.findInBases(installation, List.of(key)).isEmpty()) {
+                    instanceof RowKey key) {
                 long id = idIn(key, shared, column);
                 session.run("SELECT setval(%1$s, greatest(?, pg_sequence_last_value(%1$s)))".formatted(sequence), id);
                 reporter.note(
@@ -51,14 +53,17 @@ record Sequences(Session session, Installation installation, RemoteTables remote
     }
 
     /** Other campuses may have the higher ids, if ids travel. */
-    private @Nullable RowKey lastGiven(SharedTable shared, int column, long above, long upTo) throws IOException {
+    private @Nullable RowKey lastGiven(SharedTable shared, int column, long above, long upTo)
+            throws SQLException, IOException {
+        if (!(find(shared, column, above + 1, upTo, "ASC") instanceof RowKey next && isForgotten(shared, next))) {
+            return null;
+        }
         RowKey last = null;
         long low = above;
         long high = find(shared, column, low + 1, upTo, "DESC") instanceof RowKey key ? idIn(key, shared, column) : low;
         while (low < high) {
             long middle = low + Math.ceilDiv(high - low, 2);
-            if (find(shared, column, middle, high, "ASC") instanceof RowKey key
-                    && (!shared.naming().travels() || new PeerRows(remote).wasEnteredHere(shared, key))) {
+            if (find(shared, column, middle, high, "ASC") instanceof RowKey key && isForgotten(shared, key)) {
                 last = key;
                 low = idIn(key, shared, column);
             } else {
@@ -66,6 +71,12 @@ record Sequences(Session session, Installation installation, RemoteTables remote
             }
         }
         return last;
+    }
+
+    private boolean isForgotten(SharedTable shared, RowKey key) throws SQLException, IOException {
+        return session.findInBases(installation, List.of(key)).isEmpty()
+                && !heldCommits.vacates(key)
+                && (!shared.naming().travels() || new PeerRows(remote).wasEnteredHere(shared, key));
     }
 
     private @Nullable RowKey find(SharedTable shared, int column, long from, long to, String order) throws IOException {

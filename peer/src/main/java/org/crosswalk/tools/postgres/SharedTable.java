@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param name quoted, with its schema
  * @param columns in the peer's order
  */
-record SharedTable(Table table, long oid, String name, List<Column> columns, Naming naming) {
+record SharedTable(Table table, long oid, String name, List<Column> columns, Naming naming, boolean isPartitioned) {
     /** The types in which PostgreSQL spells a value just as it came. */
     private static final Pattern EXACT_TYPES = Pattern.compile(
             "smallint|integer|bigint|double precision|boolean|date|text|timestamp with.*|(numeric|character varying).*");
@@ -86,7 +86,7 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
     }
 
     SharedTable with(String relation, List<Column> others) {
-        return new SharedTable(table, oid, relation, others, naming);
+        return new SharedTable(table, oid, relation, others, naming, isPartitioned);
     }
 
     /** The table of the rows as they were when last exchanged. */

@@ -24,7 +24,7 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
     /** With whether it is where shared tables are: in a schema that has one, or on the search path. */
     private static final String TABLES = """
             SELECT c.oid, format('%I.%I', nspname, relname), relname, nspname || '_' || relname,
-              pg_table_is_visible(c.oid) OR nspname IN (SELECT schemaname FROM pg_publication_tables WHERE pubname = 'crosswalk')
+              pg_table_is_visible(c.oid) OR nspname IN (SELECT schemaname FROM pg_publication_tables WHERE pubname = 'crosswalk'), relkind
             FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE relkind IN ('r', 'p') AND NOT relispartition AND nspname !~ '^(pg_|information_schema$|crosswalk$)'""";
 
@@ -142,7 +142,8 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                 oid,
                 found.getFirst().get(1),
                 List.copyOf(columns.values()),
-                Naming.of(table, isDrawn, peer, mappings));
+                Naming.of(table, isDrawn, peer, mappings),
+                found.getFirst().get(5).equals("p"));
     }
 
     private static void require(boolean isMet, Table table, String cause) {

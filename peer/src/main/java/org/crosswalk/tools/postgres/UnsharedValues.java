@@ -50,7 +50,9 @@ final class UnsharedValues {
     Changes withReplacements(Changes compared) throws IOException {
         List<RowChange> changes = new ArrayList<>();
         for (RowChange change : compared.list()) {
-            if (change.staysPut() && columns.containsKey(change.shared().oid()) && isOfAnEarlierRow(change, Objects.requireNonNull(change.before()))) {
+            if (change.staysPut()
+                    && columns.containsKey(change.shared().oid())
+                    && isOfAnEarlierRow(change, Objects.requireNonNull(change.before()))) {
                 changes.add(change.with(change.before(), null));
                 changes.add(change.with(null, change.after()));
             } else {
@@ -62,10 +64,15 @@ final class UnsharedValues {
 
     /** Whether the key has been empty at the peer, and has not had one of the row's values since. */
     private boolean isOfAnEarlierRow(RowChange update, List<Value> row) throws IOException {
-        List<Integer> telling = update.changedColumns().stream().filter(i -> row.get(i).isReal() && update.shared().tellsRowsApart(i, row.get(i))).toList();
+        List<Integer> telling = update.changedColumns().stream()
+                .filter(i -> row.get(i).isReal() && update.shared().tellsRowsApart(i, row.get(i)))
+                .toList();
         List<Integer> unseen = new ArrayList<>();
-        for (PeerRows.Past past : telling.isEmpty() ? List.<PeerRows.Past>of() : new PeerRows(remote).history(update.shared(), update.key())) {
-            if (past.change().after() instanceof List<Value> had && update.key().equals(past.change().newKey())) {
+        for (PeerRows.Past past : telling.isEmpty()
+                ? List.<PeerRows.Past>of()
+                : new PeerRows(remote).history(update.shared(), update.key())) {
+            if (past.change().after() instanceof List<Value> had
+                    && update.key().equals(past.change().newKey())) {
                 unseen.removeIf(i -> had.get(i).equals(row.get(i)));
             } else if (update.key().equals(past.change().oldKey())) {
                 unseen = new ArrayList<>(telling);

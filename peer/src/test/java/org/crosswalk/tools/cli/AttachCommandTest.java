@@ -6,6 +6,7 @@ import static org.crosswalk.host.process.TestNetwork.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
@@ -216,6 +217,29 @@ class AttachCommandTest extends WithAttachedPostgres {
         awaitStudents("1|Ade|1|4\n4|Di||0\n5|Ed||0\n6|Flo||0\n7|Gus||0");
         awaitRows("SELECT student, course FROM exam ORDER BY 1", "4|1\n5|1");
         awaitRows("north", "SELECT student, course FROM exam ORDER BY 1", "[[4,1],[5,1]]");
+    }
+
+    @Test
+    void aRenamedColumnKeepsHeldValuesAndANewOneEntersNoDefaults() throws Exception {
+        attach();
+        awaitAttached(1);
+        sql("INSERT INTO \"Sample\" (code, at, share, body) VALUES ('a', now(), 'NaN', 'kept')");
+        awaitRows("SELECT count(*) FROM crosswalk.held", "1");
+        killAttach();
+        String change = """
+                ALTER TABLE "Sample" RENAME COLUMN body TO essay; ALTER TABLE student ADD COLUMN room text DEFAULT 'nowhere';
+                CREATE TABLE "Élève" (id integer PRIMARY KEY);""";
+
+        sql("SET ROLE registrar;" + change + "ALTER TABLE crosswalk._sample RENAME body TO essay");
+        Files.writeString(site.net().resolve("peers/north/schema.sql"), change, StandardOpenOption.APPEND);
+        Site.run(0, "apply", site.net());
+        attach();
+        sql("UPDATE \"Sample\" SET share = 1");
+
+        awaitRows("north", "SELECT essay FROM sample", "[[\"kept\"]]");
+        assertThat(site.client("north").why("student", "{\"id\": 1}").findValuesAsText("transaction").stream()
+                        .distinct())
+                .hasSize(1);
     }
 
     private static void repeat(AtomicBoolean isOver, AtomicInteger done, IntPredicate step) {

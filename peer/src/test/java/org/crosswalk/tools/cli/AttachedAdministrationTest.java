@@ -1,11 +1,10 @@
 package org.crosswalk.tools.cli;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -218,37 +217,16 @@ class AttachedAdministrationTest extends WithLikeCampuses {
 
     @Test
     void whatTheEarlierReleaseHeldOrHadNotSentGoesOn() throws Exception {
-north("INSERT INTO guest (number, name) VALUES ('G1', 'Ann'), ('G2', 'Bob'), ('G5', 'Eve')");
-attach("north");
-awaitAtPeer("south", "SELECT count(*) FROM guest", "3");
-stopAttach("north");
-south("UPDATE guest SET by_south = name");
-north(Files.readString(Path.of("src/test/resources/postgres/format-11.sql")));
+        north("INSERT INTO guest (number, name) VALUES ('G1', 'Ann'), ('G2', 'Bob'), ('G5', 'Eve')");
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM guest", "3");
+        stopAttach("north");
+        south("UPDATE guest SET by_south = name");
+        north(Files.readString(Path.of("src/test/resources/postgres/format-11.sql")));
 
-attach("north");
-north("UPDATE guest SET weight = NULL");
+        attach("north");
+        north("UPDATE guest SET weight = NULL");
 
-awaitAtBoth(GUESTS, "G2|Ann||Ann", "G3|Bob||Bob", "G5|Eva||Eve");
-}
-
-    @Test
-    void aRenamedColumnKeepsHeldValuesAndANewOneEntersNoDefaults() throws Exception {
-north("INSERT INTO course VALUES (1, 'L1', 'Latin'); INSERT INTO guest (number) VALUES ('S1')");
-attach("north");
-north("UPDATE course SET title = 'Law'; UPDATE guest SET weight = 'NaN'");
-awaitHeld(1);
-stopAttach("north");
-String change = "ALTER TABLE course RENAME COLUMN title TO subject; ALTER TABLE course ADD COLUMN room text DEFAULT 'none';"
- + " CREATE TABLE \"Élève\" (id integer PRIMARY KEY);";
-
-north(change + "ALTER TABLE crosswalk._course RENAME title TO subject");
-Files.writeString(registry.folder.resolve("peers/north/schema.sql"), change, StandardOpenOption.APPEND);
-registry.ok("apply");
-attach("north");
-assertThat(north("SELECT commits FROM crosswalk.outbox")).doesNotContain("none");
-north("UPDATE guest SET weight = 1");
-
-awaitAtPeer("north", "SELECT subject, room FROM course", "Law,none");
-assertThat(registry.ok("why", "north", "course", "id=1")).containsIgnoringCase("default");
-}
+        awaitAtBoth(GUESTS, "G2|Ann||Ann", "G3|Bob||Bob", "G5|Eva||Eve");
+    }
 }

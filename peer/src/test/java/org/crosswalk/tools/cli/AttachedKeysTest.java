@@ -1,9 +1,9 @@
 package org.crosswalk.tools.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is not a row: what belongs to a row follows it to another key, and never passes to the next row under its old one. */
 class AttachedKeysTest extends WithLikeCampuses {
@@ -228,46 +228,93 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     @Test
     void aLaterRowGetsNoUnsharedColumnsAfterALongStop() throws Exception {
-south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Cy')");
-attach("north");
-north("UPDATE guest SET remark = 'of ' || name");
-stopForLong();
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Cy')");
+        attach("north");
+        north("UPDATE guest SET remark = 'of ' || name");
+        stopForLong();
 
-south("DELETE FROM guest WHERE number = 'S1'");
-south("INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); UPDATE guest SET name = 'Cyd' WHERE number = 'S2'");
-attach("north");
+        south("DELETE FROM guest WHERE number = 'S1'");
+        south(
+                "INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); UPDATE guest SET name = 'Cyd' WHERE number = 'S2'");
+        attach("north");
 
-assertThat(north("SELECT name, remark FROM guest ORDER BY 1; SELECT cells ->> 'remark' FROM crosswalk.set_aside")).isEqualTo("Bob|\nCyd|of Cy\nof Ann");
-}
+        assertThat(
+                        north(
+                                "SELECT name, remark FROM guest ORDER BY 1; SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
+                .isEqualTo("Bob|\nCyd|of Cy\nof Ann");
+    }
 
     @Test
-@ExpectedToFail("without the peer's stream, nothing pairs a row whose only name is its key")
+    @ExpectedToFail("without the peer's stream, nothing pairs a row whose only name is its key")
     void aKeyThatIsCorrectedDuringALongStopKeepsUnsharedColumns() throws Exception {
-south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
-attach("north");
-north("UPDATE guest SET remark = 'of Ann'");
-stopForLong();
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        north("UPDATE guest SET remark = 'of Ann'");
+        stopForLong();
 
-south("UPDATE guest SET number = 'S7'");
-attach("north");
+        south("UPDATE guest SET number = 'S7'");
+        attach("north");
 
-assertThat(north("SELECT number, remark FROM guest")).isEqualTo("S7|of Ann");
-}
+        assertThat(north("SELECT number, remark FROM guest")).isEqualTo("S7|of Ann");
+    }
 
     @Test
-@ExpectedToFail("without the log, nothing pairs a row whose only name is its key")
+    @ExpectedToFail("without the log, nothing pairs a row whose only name is its key")
     void aKeyThatPassesOnWithoutTheLogTakesNoEditsAlong() throws Exception {
-north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
-attach("north");
-awaitAtPeer("south", "SELECT name FROM guest", "Ann");
-south("UPDATE guest SET by_south = 'on Ann'");
-stopAttach("north");
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        awaitAtPeer("south", "SELECT name FROM guest", "Ann");
+        south("UPDATE guest SET by_south = 'on Ann'");
+        stopAttach("north");
 
-north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
-north("UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
-attach("north");
+        north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
+        north("UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        attach("north");
 
-registry.ok("wait");
-assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", "S7,Ann,,on Ann");
-}
+        registry.ok("wait");
+        assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", "S7,Ann,,on Ann");
+    }
+
+    @Test
+    void childrenStayAsTheCommitLeftThemWhateverTheActions() throws Exception {
+        north("""
+                INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Twin'); INSERT INTO visit (guest, term) VALUES ('S1', 1), ('S2', 2);
+                INSERT INTO course VALUES (1, 'L1', 'Latin', NULL), (2, 'L2', 'Greek', 1)""");
+        attach("north");
+
+        north("UPDATE course SET id = id + 10, needs = needs + 10");
+        north("UPDATE visit SET guest = 'S1'; DELETE FROM guest WHERE name = 'Twin'; UPDATE guest SET number = 'S2'");
+
+        awaitAtBoth("SELECT guest, term FROM visit ORDER BY 2", "S2|1", "S2|2");
+        assertThat(registry.rows("north", "SELECT id, needs FROM course ORDER BY 1"))
+                .containsExactly("11,", "12,11");
+    }
+
+    @Test
+    void theLogIsFollowedAsFarAsItGoesBeforeAComparison() throws Exception {
+        north(student("S1", "Ann"));
+        attach("north");
+        awaitAtPeer("south", "SELECT name FROM exam", "Ann");
+        stopAttach("north");
+        south("UPDATE exam SET by_south = 'regraded'");
+
+        north("UPDATE student SET number = 'S7'");
+        north("VACUUM FULL student");
+        north("TRUNCATE visit");
+        attach("north");
+
+        awaitAtBoth("SELECT number, e.by_south FROM student s JOIN exam e ON student = s.id", "S7|regraded");
+    }
+
+    @Test
+    void aDeletedRowMovesNoSequence() throws Exception {
+        north("INSERT INTO student (id, number, name) VALUES (1000000, 'S1', 'Ann')");
+        attach("north");
+        stopAttach("north");
+
+        north("DELETE FROM student");
+        attach("north");
+
+        assertThat(north("SELECT nextval('student_id_seq')")).isEqualTo("1");
+    }
 }

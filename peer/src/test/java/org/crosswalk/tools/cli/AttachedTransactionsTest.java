@@ -181,12 +181,12 @@ class AttachedTransactionsTest extends WithLikeCampuses {
 
     @Test
     void rowsCanExchangeValuesUnderAnExclusionRule() throws Exception {
-north("ALTER TABLE sitting ADD EXCLUDE USING gist (int4range(seats, seats + 1) WITH &&)");
-south("INSERT INTO sitting (id, seats) VALUES (1, 1), (2, 2)");
-attach("north");
+        north("ALTER TABLE sitting ADD EXCLUDE USING gist (int4range(seats, seats + 1) WITH &&)");
+        south("INSERT INTO sitting (id, seats) VALUES (1, 1), (2, 2)");
+        attach("north");
 
-south("UPDATE sitting SET seats = 3 - seats");
+        south("UPDATE sitting SET seats = 3 - seats");
 
-awaitRows("north", "SELECT seats FROM sitting ORDER BY id", "2", "1");
-}
+        awaitRows("north", "SELECT seats FROM sitting ORDER BY id", "2", "1");
+    }
 }

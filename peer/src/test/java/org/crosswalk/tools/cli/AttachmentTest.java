@@ -1,9 +1,9 @@
 package org.crosswalk.tools.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachmentTest extends WithTwoDatabases {
     private static final String GUESTS = "SELECT * FROM guest ORDER BY id";
@@ -147,29 +147,38 @@ class AttachmentTest extends WithTwoDatabases {
 
     @Test
     void aClashTakesNoOtherRowOfASmallFirstCopyAway() throws Exception {
-clashAfterAFirstCopyOf(20);
+        clashAfterAFirstCopyOf(20);
 
-assertThat(sql("north", "SELECT count(*) FROM guest WHERE id > 0")).isEqualTo("19");
-stopAttach("north");
-assertThat(registry.failure("attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach")).contains("set_aside");
-sql("north", "UPDATE guest SET remark = '' WHERE id = 0; ALTER TABLE guest ALTER remark SET NOT NULL");
-attach("north");
-registry.commit("south", "UPDATE guest SET locker = 0 WHERE id = 0");
-awaitRows("north", "SELECT count(*) FROM guest WHERE remark = 'own'", "20");
-}
+        assertThat(sql("north", "SELECT count(*) FROM guest WHERE id > 0")).isEqualTo("19");
+        stopAttach("north");
+        assertThat(registry.failure(
+                        "attach",
+                        "north",
+                        "--postgres",
+                        postgres.url("admin").replaceFirst("postgres$", "north"),
+                        "--detach"))
+                .contains("set_aside");
+        sql("north", "UPDATE guest SET remark = '' WHERE id = 0; ALTER TABLE guest ALTER remark SET NOT NULL");
+        attach("north");
+        registry.commit("south", "UPDATE guest SET locker = 0 WHERE id = 0");
+        awaitRows("north", "SELECT count(*) FROM guest WHERE remark = 'own'", "20");
+    }
 
     @Test
-@ExpectedToFail("a first copy has a thousand transactions, each of which is held whole")
+    @ExpectedToFail("a first copy has a thousand transactions, each of which is held whole")
     void aClashTakesNoOtherRowOfALargeFirstCopyAway() throws Exception {
-clashAfterAFirstCopyOf(2_000);
+        clashAfterAFirstCopyOf(2_000);
 
-assertThat(sql("north", "SELECT count(*) FROM guest WHERE id > 0")).isEqualTo("1999");
-}
+        assertThat(sql("north", "SELECT count(*) FROM guest WHERE id > 0")).isEqualTo("1999");
+    }
 
     private void clashAfterAFirstCopyOf(int rows) throws Exception {
-sql("north", "INSERT INTO guest (id, locker, remark) SELECT n, n, 'own' FROM generate_series(1, %d) n".formatted(rows));
-attach("north");
-registry.commit("south", "INSERT INTO guest (id, locker) VALUES (0, 1)");
-awaitRows("north", "SELECT id FROM guest WHERE locker = 1", "0");
-}
+        sql(
+                "north",
+                "INSERT INTO guest (id, locker, remark) SELECT n, n, 'own' FROM generate_series(1, %d) n"
+                        .formatted(rows));
+        attach("north");
+        registry.commit("south", "INSERT INTO guest (id, locker) VALUES (0, 1)");
+        awaitRows("north", "SELECT id FROM guest WHERE locker = 1", "0");
+    }
 }

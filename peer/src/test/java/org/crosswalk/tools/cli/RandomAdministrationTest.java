@@ -93,6 +93,11 @@ class RandomAdministrationTest extends WithLikeCampuses {
             text.append("%s's database: %s%nand peer: %s%n"
                     .formatted(campus, sql(campus, query).lines().toList(), registry.rows(campus, query)));
         }
+        for (String id : registry.rows(
+                campus,
+                "SELECT id FROM student WHERE by_north NOT LIKE name || '.%' OR by_south NOT LIKE name || '.%'")) {
+            text.append(registry.run("why", campus, "student", "id=" + id).out());
+        }
         return text
                 + sql(
                         campus,

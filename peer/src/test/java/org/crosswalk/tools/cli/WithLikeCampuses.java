@@ -51,7 +51,8 @@ abstract class WithLikeCampuses extends WithTwoDatabases {
 
     Registry.Outcome detach() throws Exception {
         stopAttach("north");
-        return registry.run("attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
+        return registry.run(
+                "attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
     }
 
     void awaitHeld(int count) throws Exception {

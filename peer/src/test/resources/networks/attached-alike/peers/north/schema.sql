@@ -7,6 +7,6 @@ CREATE TABLE guest (number text PRIMARY KEY, name text, by_north text, by_south 
 CREATE TABLE visit (guest text REFERENCES guest ON UPDATE CASCADE ON DELETE CASCADE,
   term integer, name text, by_north text, by_south text, weight numeric, PRIMARY KEY (guest, term));
 
-CREATE TABLE course (id integer PRIMARY KEY, code text NOT NULL UNIQUE, title text NOT NULL);
+CREATE TABLE course (id integer PRIMARY KEY, code text NOT NULL UNIQUE, title text NOT NULL, needs integer REFERENCES course);
 CREATE TABLE sitting (id integer PRIMARY KEY, course text REFERENCES course (code) ON UPDATE CASCADE, seats integer, note text, passed boolean,
   entered timestamp NOT NULL DEFAULT now());
