@@ -53,6 +53,22 @@ final class Authors {
         return front;
     }
 
+    /** Takes the values out that a table refuses. If only such an edit can have replaced the rest, they count as entered there. */
+    static void dropDistrusted(List<Cell> cells, Taint distrusted) {
+        Cell winner = cells.isEmpty() ? null : cells.getFirst();
+        cells.removeIf(cell -> cell.taint().meets(distrusted));
+        if (winner != null
+                && winner.taint().meets(distrusted)
+                && !winner.isInsert()
+                && cells.stream()
+                        .noneMatch(cell ->
+                                cell.kind() == Cell.Kind.ENTERED || cell.age().isAfter(winner.age()))) {
+            cells.replaceAll(cell -> cell.kind() == Cell.Kind.REPLACED && !cell.route().isCopy
+                    ? cell.with(cell.content(), Cell.Kind.ENTERED)
+                    : cell);
+        }
+    }
+
     private int classOf(Cell cell) {
         return atlas.isRanked(cell.author().origin()) ? cell.author().origin() : -1;
     }

@@ -114,6 +114,13 @@ final class Merge {
         }
         if (cells.size() > 1) {
             dropResultsOfOperands(cells);
+            if (witnesses.size() > 1
+                    && witnesses.stream()
+                            .allMatch(witness -> witness.claim()
+                                    .birth()
+                                    .equals(witnesses.getFirst().claim().birth()))) {
+                replaceOutdated(cells);
+            }
             if (!witnesses.isEmpty() && rel.isReference[column]) {
                 weakenEchoesOfUndone(rel, cells);
             }
@@ -159,6 +166,20 @@ final class Merge {
             Cell alone = cell.before(null);
             if (rel.trust.trusts(alone) && !cells.contains(alone)) {
                 cells.add(alone);
+            }
+        }
+    }
+
+    /** A route that is behind still gives a row's earlier value. If its author's later one has been replaced, so has that. */
+    private static void replaceOutdated(List<Cell> cells) {
+        for (int i = 0; i < cells.size(); i++) {
+            if (cells.get(i) instanceof Cell later && later.kind() == Cell.Kind.REPLACED) {
+                cells.replaceAll(
+                        cell -> cell.author().origin() == later.author().origin()
+                                        && cell.author().isBefore(later.author())
+                                        && cell.age().isBefore(later.age())
+                                ? cell.replaced()
+                                : cell);
             }
         }
     }

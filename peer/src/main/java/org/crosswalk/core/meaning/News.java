@@ -242,7 +242,7 @@ final class News {
 
     private void say(Address to, Target.Formula formula, List<Cell> cells) {
         if (!target.distrusted.isEmpty()) {
-            cells.removeIf(cell -> cell.taint().meets(target.distrusted));
+            Authors.dropDistrusted(cells, target.distrusted);
         }
         // Each child has a blank of its own, so no two would say the same. One that this head invents is the same for
         // all.
