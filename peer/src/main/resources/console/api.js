@@ -67,7 +67,18 @@ export async function countRows(table, condition) {
 
 export const why = (table, key) => getByKey('/v1/why', {table, key: JSON.stringify(key)});
 
-export const history = (table, key) => getByKey('/v1/history', {table, key: JSON.stringify(key)});
+/** All its pages. */
+export async function history(question) {
+  let entries = [];
+  for (let after; ;) {
+    const page = await getByKey('/v1/history', {...question, ...after && {after}});
+    entries = entries.concat(page.history);
+    after = page.next;
+    if (!after) return entries;
+  }
+}
+
+export const historyOfRow = (table, key) => history({table, key: JSON.stringify(key)});
 
 /** A JavaScript number would round a long id or decimal, and an edit would then hit another row. */
 export const parseJson = text => JSON.parse(text, (_, value, {source}) =>

@@ -1,7 +1,7 @@
 // Finds out what else a delete or a change of key would do, by following the foreign keys as the commit will.
 import {select, why} from './api.js';
 import {count, digits, list} from './dom.js';
-import {pick} from './schema.js';
+import {pick, referencesTo} from './schema.js';
 import {isOneOf, quoted} from './sql.js';
 import {isInView, isPlaceholder, text} from './values.js';
 
@@ -16,9 +16,6 @@ const LOSSES = {
 };
 
 const identity = (owner, cells) => JSON.stringify([owner.name, pick(cells, owner.key)]);
-
-const referencesTo = (network, parent) => network.tables.flatMap(child =>
-  child.foreign_keys.filter(key => key.parent === parent.name).map(reference => ({child, reference})));
 
 /** The rows that refer to these parents, each with its key and what others may refer to. */
 async function children(network, child, {columns, parent_columns}, parents) {

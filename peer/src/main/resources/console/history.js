@@ -1,6 +1,6 @@
 // Who changed a row, when, from what and why.
-import {history} from './api.js';
-import {html, note, problem} from './dom.js';
+import {historyOfRow} from './api.js';
+import {html, problem} from './dom.js';
 import {show} from './values.js';
 
 function cells({key, before, after}) {
@@ -17,10 +17,8 @@ const line = entry => html('li', {},
   cells(entry));
 
 export async function historyOf(table, key) {
-  const found = await history(table, key).then(
-    page => page.history.length > 0 && [
-      html('ol', {}, page.history.map(line)),
-      page.next && note('There are later changes. “crosswalk history” lists them all.')],
+  const found = await historyOfRow(table, key).then(
+    entries => entries.length > 0 && html('ol', {}, entries.map(line)),
     error => problem(error.message));
   return found && html('section', {class: 'history'}, html('h2', {}, 'History'), found);
 }

@@ -11,6 +11,9 @@ export const uniqueColumns = table => [...new Set(table.uniques.flat())].filter(
 export const ownKeyColumns = table =>
   table.key.filter(name => !table.foreign_keys.some(reference => reference.columns.includes(name)));
 
+export const referencesTo = (network, parent) => network.tables.flatMap(child =>
+  child.foreign_keys.filter(key => key.parent === parent.name).map(reference => ({child, reference})));
+
 /** Whether its default is the time of the insert. */
 export const isByClock = column => ['now', 'today'].includes(column.generated);
 

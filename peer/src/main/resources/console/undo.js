@@ -4,7 +4,8 @@ import {commit, isInDoubt, isUnanswered, showDoubts} from './commit.js';
 import {button, html, note, problem} from './dom.js';
 import {announce} from './notice.js';
 import {pick} from './schema.js';
-import {differences, sourcesOf, tellCells} from './values.js';
+import {scopeOfUndo} from './scope.js';
+import {differences, isInView, tellCells} from './values.js';
 import {inPlainWords} from './wording.js';
 
 const CHANGED = 'Nothing was undone, because the row has changed since. Edit it instead.';
@@ -12,9 +13,9 @@ const LATER_EDIT = /(\S+) has edited .* since; undo that first$/s;
 
 /**
  * `what` has the transaction, and the table and key if only one row is meant. `seen` has a table, a key and the `row` that must
- * still be there, or null. `done` gets the undo's transaction. `question` gives what to ask before a transaction is undone, if anything.
+ * still be there, or null. `done` gets the undo's transaction. `scope` gives the `question` to ask first, if any, and whether the undo `isWhole`.
  */
-export function undoButton(what, seen, done, {label = 'Undo', question = () => null} = {}) {
+export function undoButton(what, seen, done, {label = 'Undo', scope = async () => ({})} = {}) {
   const id = crypto.randomUUID();
   const outcome = html('span');
 
@@ -29,21 +30,25 @@ export function undoButton(what, seen, done, {label = 'Undo', question = () => n
     outcome.append(undoButton({...what, transaction: later}, seen, undo => {
       outcome.replaceChildren();
       done(undo);
-    }, {label: `Undo ${later}`, question}));
+    }, {label: `Undo ${later}`, scope}));
   }
 
-  function undo(event) {
-    const asked = question(what.transaction);
+  async function undo(event) {
     // The first click of two may have brought another row's button under the pointer.
-    if (event.detail > 1 || (asked && !confirm(asked))) return;
-    commit(id, [{op: 'expect', ...seen}, {op: 'undo', ...what}], `your edit of ${seen.table} ${tellCells(seen.key)} was undone`)
-      .then(answer => done(answer.transaction), refuse);
+    if (event.detail > 1) return;
+    // No answer to this leaves no doubt, since nothing has been sent.
+    const {question, isWhole} = await scope(what.transaction).catch(error => {
+      throw new Error(error.message);
+    });
+    if (question && !confirm(question)) return;
+    const edits = [{op: 'expect', ...seen}, {op: 'undo', ...isWhole ? {transaction: what.transaction} : what}];
+    done((await commit(id, edits, `your edit of ${seen.table} ${tellCells(seen.key)} was undone`)).transaction);
   }
 
   // A page that looks the same is kept, so what the button expects must be part of the page.
   // The focus and the pointer stay on a control that looks the same, so each button says which row it is for.
   return html('span', {'data-seen': JSON.stringify(seen)},
-    button(label, undo, {title: `Takes back ${what.transaction}`, 'data-undoes': JSON.stringify(what)}), outcome);
+    button(label, event => undo(event).catch(refuse), {title: `Takes back ${what.transaction}`, 'data-undoes': JSON.stringify(what)}), outcome);
 }
 
 /** What an edit of a row has left, as far as its undo would take that away. */
@@ -57,18 +62,13 @@ export function leftBy(table, before, {op, key, row, set}, made) {
 
 /** Why a source of an explained row does not show, with a button if an edit at this peer is the cause. */
 export function reason(network, explanation, source, refresh) {
-  const {table, key, row} = explanation;
+  const {table, key, row, existence} = explanation;
   const transaction = source.state === 'orphaned' ? source.transaction : source.by;
   const mayWrite = network.tables.find(({name}) => name === table)?.may_write ?? network.may_write;
-  const mayUndo = mayWrite && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`);
-
-  /** An undo takes back all that its transaction did in the row, and the button stands beside one value. */
-  function question(undone) {
-    const edited = new Set(sourcesOf(explanation)
-      .filter(other => other.column && [other.transaction, other.by].includes(undone)).map(({column}) => column));
-    if (!source.column || [...edited].every(column => column === source.column)) return null;
-    return `This takes back all that ${undone} did in this row: ${row ? tellCells(pick(row, [...edited])) : [...edited].join(', ')}.`;
-  }
+  // A value that has lost to the row's only insert would not show without it. The row would go.
+  const isOnlyInsert = row && existence.filter(isInView).every(insert => insert.transaction === transaction);
+  const mayUndo = mayWrite && source.state !== 'held' && transaction?.startsWith(`${network.peer}:`) && !isOnlyInsert;
+  const scope = undone => scopeOfUndo(network, explanation, source, undone);
 
   /** A value that the edit had emptied may have left no trace in the explanation, so what has come back is told too. */
   async function undone(undo) {
@@ -77,5 +77,5 @@ export function reason(network, explanation, source, refresh) {
     refresh();
   }
 
-  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction, table, key}, {table, key, row}, undone, {question})];
+  return source.because && [inPlainWords(source.because), ' ', mayUndo && undoButton({transaction, table, key}, {table, key, row}, undone, {scope})];
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One try at an own transaction that is too large for a turn. It runs as a coroutine on a branch of the store, so until its last turn nothing
  * of it is on disk or shows. If nothing that it has read has changed by then, it is just as if all of it had been done in that turn.
  *
- * <p>Its stamp is drawn ahead, since the small transactions that are answered meanwhile must come before it.
+ * <p>Its stamp may be drawn ahead, since the small transactions that are answered meanwhile must come before it. It then does not end
+ * before that time has come, or the peer's next edits would beat later ones of other peers.
  */
 final class LargeCommit {
     // It may yet be refused, so unlike a neighbour's transaction it has to fit in the heap.
@@ -27,6 +28,7 @@ final class LargeCommit {
 
     private final Core core;
     private final Tau stamp;
+    private final long dueMs;
     private final Branch branch;
     private final Batch batch;
     private final Replay replay;
@@ -35,10 +37,12 @@ final class LargeCommit {
     private final Coroutine coroutine;
     private Attempt.@Nullable Result result;
     private @Nullable Outcome answer;
+    private boolean hasRun;
 
     LargeCommit(Core core, Submission submission, long leadMs, IdMaker ids, Function<Runnable, Coroutine> coroutines) {
         this.core = core;
         stamp = core.clock.ahead(core.delivery.wallMs(), leadMs);
+        dueMs = core.delivery.nowMs() + leadMs;
         branch = core.trunk.branch();
         batch = new Batch(branch);
         replay = core.replay.branch(batch, core.limits);
@@ -54,6 +58,10 @@ final class LargeCommit {
             answer = attempt.run(submission, ids, holds::tryOwn);
             if (answer == null) {
                 replay.rows.flush();
+                hasRun = true;
+                if (isEarly()) {
+                    coroutine.pause();
+                }
                 result = attempt.result();
             }
         } catch (Commits.TooLarge _) {
@@ -79,7 +87,7 @@ final class LargeCommit {
             return true;
         }
         try {
-            return coroutine.resume();
+            return !isEarly() && coroutine.resume();
         } catch (RuntimeException e) {
             // Rows from before and after a step need not fit together.
             if (visibility.isOutdated()) {
@@ -89,9 +97,23 @@ final class LargeCommit {
         }
     }
 
-    /** Whether another transaction has got a later stamp. */
+    /** Whether it has nothing to do until {@link #dueMs}. */
+    boolean isEarly() {
+        return hasRun && core.delivery.nowMs() < dueMs && core.clock.isBefore(stamp, core.delivery.wallMs());
+    }
+
+    /** Whether its next slice is the last. A transaction that came before that would overtake it. */
+    boolean isEnding() {
+        return hasRun && !isEarly();
+    }
+
+    long dueMs() {
+        return dueMs;
+    }
+
+    /** Whether an own transaction has got a later stamp, or it could still read the rows of another peer's that has one. */
     boolean isOvertaken() {
-        return core.meta.lastStamp.isAtLeast(stamp);
+        return core.meta.lastStamp.isAtLeast(stamp) || (!hasRun && core.meta.clock >= stamp.clock());
     }
 
     boolean isOutdated() {

@@ -266,7 +266,7 @@ public final class PeerEngine implements Engine {
     }
 
     private long wakeAtMs() {
-        long wakeAtMs = Math.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs());
+        long wakeAtMs = Longs.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs(), submissions.wakeAtMs());
         return core.meta.isRecovering
                 ? wakeAtMs
                 : Longs.min(

@@ -19,8 +19,8 @@ final class Submissions {
     /** A large one that others keep outdating is then done in one turn. */
     private static final int MOST_TRIES = 4;
 
-    /** Generously: for how many rows a large one's stamp is drawn a millisecond ahead. */
-    private static final int ROWS_PER_MS = 4;
+    /** Once a large one has been overtaken: for how many rows its stamp is drawn a millisecond ahead. */
+    private static final int ROWS_PER_MS = 10;
 
     private static final long LONGEST_LEAD_MS = 60_000;
 
@@ -54,7 +54,11 @@ final class Submissions {
     }
 
     boolean isDue(Core core) {
-        return running != null || (!isEmpty() && hasRoom(core));
+        return running != null ? !running.isEarly() || hasSmallDue(core) : !isEmpty() && hasRoom(core);
+    }
+
+    long wakeAtMs() {
+        return running == null ? Long.MAX_VALUE : running.dueMs();
     }
 
     /** A connected origin's commits wait for their window. */
@@ -67,7 +71,11 @@ final class Submissions {
     void commitSmall(Core core, List<Ready.Answer> answers) {
         core.budget.renew();
         int edits = 0;
-        while (!small.isEmpty() && hasRoom(core) && !core.budget.isSpent() && edits < EDITS_PER_TURN) {
+        while (!small.isEmpty()
+                && (running == null || !running.isEnding())
+                && hasRoom(core)
+                && !core.budget.isSpent()
+                && edits < EDITS_PER_TURN) {
             Submission next = small.remove();
             Outcome outcome = knownAnswer(core, next);
             if (outcome == null && next.edits().size() < core.limits.rowsOfLargeCommit()) {
@@ -95,7 +103,7 @@ final class Submissions {
         }
         Outcome outcome = knownAnswer(core, large.element());
         if (outcome == null) {
-            outcome = advance(running != null ? running : begin(core, large.element()));
+            outcome = advance(core, running != null ? running : begin(core, large.element()));
         }
         if (outcome != null) {
             cancel();
@@ -104,16 +112,12 @@ final class Submissions {
     }
 
     private LargeCommit begin(Core core, Submission first) {
-        if (tries++ == 0) {
-            int edits = first.edits().size();
-            leadMs = (edits < core.limits.rowsOfLargeCommit() ? core.limits.rowsOfLargeStep() : edits) / ROWS_PER_MS;
-        }
         IdMaker ids = new IdMaker(core.idBlocks, identity.peerKey(), nonces.getAsLong());
-        boolean isLast = tries == MOST_TRIES;
+        boolean isLast = ++tries == MOST_TRIES;
         return new LargeCommit(core, first, isLast ? 0 : leadMs, ids, isLast ? Coroutine::withoutPauses : coroutines);
     }
 
-    private @Nullable Outcome advance(LargeCommit commit) {
+    private @Nullable Outcome advance(Core core, LargeCommit commit) {
         running = commit;
         if (!commit.advance()) {
             return null;
@@ -122,7 +126,13 @@ final class Submissions {
         if (!commit.isOutdated()) {
             return commit.finish();
         }
-        leadMs = commit.isOvertaken() ? Math.clamp(8 * leadMs, 8, LONGEST_LEAD_MS) : leadMs;
+        if (commit.isOvertaken() && leadMs < LONGEST_LEAD_MS) {
+            // Its answer waits for the lead, so that starts small, and finding it uses up no try.
+            int edits = large.element().edits().size();
+            int rows = edits < core.limits.rowsOfLargeCommit() ? core.limits.rowsOfLargeWave() : edits;
+            leadMs = Math.clamp(Math.max(3 * leadMs, rows / ROWS_PER_MS), 8, LONGEST_LEAD_MS);
+            tries--;
+        }
         commit.drop();
         return null;
     }
@@ -134,5 +144,6 @@ final class Submissions {
         }
         running = null;
         tries = 0;
+        leadMs = 0;
     }
 }

@@ -40,13 +40,14 @@ public final class StampClock {
         return take(from(earliest(wallMs)));
     }
 
-    /**
-     * A stamp that others are likely to stay before for so long. It is not used until {@link #useAhead}. A clock that is ahead already
-     * gets less of a lead, so that one large transaction after another does not drive it further and further.
-     */
+    /** A stamp that others are likely to stay before for so long. It is not used until {@link #useAhead}. */
     public Tau ahead(long wallMs, long leadMs) {
-        long earliest = Math.max(earliest(wallMs + leadMs), meta.clock + leadMs * MICROS_OF_A_MS / 8);
-        return Tau.stamp(from(earliest), self);
+        return Tau.stamp(from(earliest(wallMs) + leadMs * MICROS_OF_A_MS), self);
+    }
+
+    /** Whether the next stamp is sure to come before this one. */
+    public boolean isBefore(Tau stamp, long wallMs) {
+        return Math.max(meta.clock, Tau.clockAt(wallMs)) + MICROS_OF_A_MS < stamp.clock();
     }
 
     /** No later stamp has been used. */

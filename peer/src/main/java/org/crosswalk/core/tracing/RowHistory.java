@@ -26,6 +26,7 @@ import org.crosswalk.model.api.Explanation.Source;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Every value that has reached one row and still counts, or would, with what has become of it. */
 final class RowHistory {
@@ -80,7 +81,7 @@ final class RowHistory {
         List<Image.Piece> ghosts = shown.ghosts(rel, key);
         for (Image.Piece ghost : ghosts) {
             if (ghost.life().isHidden() || (live == null && ghost.equals(ghosts.getFirst()))) {
-                addGhost(shown.ghost(rel, ghost));
+                addGhost(shown, ghost);
             }
         }
         spellings.forEach(this::addUnseen);
@@ -101,6 +102,18 @@ final class RowHistory {
                 .forEach(column -> Stream.concat(row.cells().get(column).stream(), cleared(row, column))
                         .filter(cell -> !isEcho(column, cell, row.cells().get(column)))
                         .forEach(cell -> add(row, column, cell, fate(row, column, cell))));
+    }
+
+    /** The last update of a value by its own origin. One that has come through a mapping may be of another row there, and still competes. */
+    private static Optional<Tau> corrector(Cell cell, List<Cell> others) {
+        if ((cell.route().size() > 1 && !cell.isCorrection()) || cell.kind().compareTo(Cell.Kind.REPLACED) < 0) {
+            return Optional.empty();
+        }
+        return others.stream()
+                .filter(other -> !other.isInsert())
+                .map(Cell::author)
+                .filter(author -> author.origin() == cell.author().origin() && author.isAfter(cell.author()))
+                .max(Tau::compareTo);
     }
 
     /** What comes back of this peer's own value, or of an earlier one, says nothing new, and its way leads through rows that have no part in this one. */
@@ -135,7 +148,8 @@ final class RowHistory {
                 .map(cell -> cell.with(cell.value(), Cell.Kind.REPLACED));
     }
 
-    private void addGhost(Image ghost) {
+    private void addGhost(Tables shown, Image.Piece piece) {
+        Image ghost = shown.ghost(rel, piece);
         Life life = ghost.life();
         String by = plan.name(life.left());
         String how = traced.heirOf(rel, life).isPresent()
@@ -144,10 +158,30 @@ final class RowHistory {
         Fate gone = new Fate(life.isHidden() ? Explanation.State.OVERRIDDEN : Explanation.State.REMOVED, by, by + how);
         Fate cameLater = life.isHidden() ? new Fate(Explanation.State.HIDDEN, by, by + how) : gone;
         addSupports(ghost, gone, gone);
-        valueColumns()
-                .forEach(column -> ghost.cells()
-                        .get(column)
-                        .forEach(cell -> add(ghost, column, cell, cell.age().isAfter(life.left()) ? cameLater : gone)));
+        Image last = life.isDeleted() && lifeBefore(piece) instanceof Life before
+                ? shown.ghost(rel, new Image.Piece(piece.key(), before))
+                : ghost;
+        valueColumns().forEach(column -> {
+            List<Cell> cells = Stream.concat(
+                            last.cells().get(column).stream()
+                                    .filter(cell -> !traced.visibility().isHeld(cell.age())),
+                            ghost.cells().get(column).stream())
+                    .toList();
+            cells.stream()
+                    .filter(cell -> corrector(cell, cells).isEmpty())
+                    .forEach(cell -> add(ghost, column, cell, cell.age().isAfter(life.left()) ? cameLater : gone));
+        });
+    }
+
+    /** A row that is deleted loses its updates, so its ghost does not tell what was removed. */
+    private @Nullable Life lifeBefore(Image.Piece ghost) {
+        Row item = traced.rows().get(rel, ghost.key());
+        Tau before = ghost.life().left().previous();
+        traced.rows().reach(item, before);
+        return item.stateAt(before).live(rel) instanceof Life life
+                        && life.births().has(ghost.life().birth())
+                ? life
+                : null;
     }
 
     private void addSupports(Image row, Fate ofFirst, Fate ofOthers) {
@@ -187,6 +221,9 @@ final class RowHistory {
         Cell winner = row.winner(column);
         if (agree(column, cell, winner)) {
             return of(column).stream().anyMatch(known -> known.fate().equals(SHOWN)) ? AGREES : SHOWN;
+        }
+        if (corrector(cell, row.cells().get(column)).map(plan::name).orElse(null) instanceof String update) {
+            return new Fate(Explanation.State.REMOVED, update, update + " corrected it");
         }
         String by = plan.name(
                 cell.kind() == Cell.Kind.REPLACED ? replacer(column, cell).orElse(winner.author()) : winner.author());

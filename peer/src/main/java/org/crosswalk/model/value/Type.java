@@ -102,6 +102,15 @@ public record Type(Kind kind, int size, int scale) {
         return value;
     }
 
+    /** The reverse of {@link #toString}. */
+    public static Type parse(String text) {
+        String[] parts = text.replace("VARCHAR", "TEXT").replace(")", "").split("[(,]", -1);
+        return new Type(
+                Kind.valueOf(parts[0]),
+                parts.length > 1 ? Integer.parseInt(parts[1]) : 0,
+                parts.length > 2 ? Integer.parseInt(parts[2]) : 0);
+    }
+
     /** As a schema would write it. */
     @Override
     public String toString() {

@@ -102,7 +102,7 @@ final class ImportCommand implements Callable<Integer> {
         SheetOptions options = new SheetOptions(encoding, columns, decimal, dates, yearsFrom, nullText, mode());
         PrintWriter err = spec.commandLine().getErr();
         Progress progress = new Progress(err);
-        RemoteTables remote = peer.tables().because(reason);
+        RemoteTables remote = tables().because(reason);
         Import job = new Import(remote, new Import.Plan(upsert, batchRows), progress);
         Thread onCtrlC = new Thread(() -> err.println(job.stop()));
         Runtime.getRuntime().addShutdownHook(onCtrlC);
@@ -123,6 +123,18 @@ final class ImportCommand implements Callable<Integer> {
             throw new IOException(where + Main.describe(e) + "\n" + job.stop(), e);
         } finally {
             forget(onCtrlC);
+        }
+    }
+
+    /** A file can be checked while the peer is away. */
+    private RemoteTables tables() throws IOException {
+        try {
+            return peer.tables();
+        } catch (IOException e) {
+            if (dryRun) {
+                return peer.tablesInFolder();
+            }
+            throw new IOException(Main.describe(e) + "\nNothing was committed.", e);
         }
     }
 

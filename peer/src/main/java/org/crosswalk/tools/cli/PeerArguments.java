@@ -1,6 +1,7 @@
 package org.crosswalk.tools.cli;
 
 import java.io.IOException;
+import org.crosswalk.host.client.ColumnsInForce;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import picocli.CommandLine.Mixin;
@@ -23,7 +24,12 @@ final class PeerArguments {
         return network.client(name);
     }
 
+    /** With the columns that the peer runs. */
     RemoteTables tables() throws IOException {
+        return ColumnsInForce.of(tablesInFolder());
+    }
+
+    RemoteTables tablesInFolder() throws IOException {
         return new RemoteTables(network.peer(name), client());
     }
 }

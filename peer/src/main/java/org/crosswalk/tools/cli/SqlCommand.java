@@ -47,7 +47,7 @@ final class SqlCommand implements Callable<Integer> {
     @Override
     @SuppressWarnings("SystemConsoleNull") // It is null again without a terminal, since Java 25.
     public Integer call() throws IOException {
-        RemoteTables remote = peer.tables().because(reason);
+        RemoteTables remote = peer.tablesInFolder().because(reason);
         Console console = System.console();
         if (sql == null && console != null && console.isTerminal()) {
             ShellSession session = new ShellSession(remote);

@@ -8,6 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +35,8 @@ public final class CheckedSheet {
 
     final InnerReferences references;
 
-    /** Whether a {@link KeyCheck} could find anything. */
-    boolean hasDoubtfulKey;
+    /** The key and the UNIQUE rules in which a {@link KeyCheck} could find anything. */
+    final Set<List<Integer>> doubtfulKeys = new LinkedHashSet<>();
 
     /** Rows above it are left out, and need not fit. */
     final long fromLine;
@@ -159,10 +160,24 @@ public final class CheckedSheet {
     }
 
     List<Value> key(Map<Integer, Value> cells) {
-        return table.key().stream()
+        return values(table.key(), cells);
+    }
+
+    List<Value> values(List<Integer> columns, Map<Integer, Value> cells) {
+        return columns.stream()
                 .map(column ->
                         cells.getOrDefault(column, table.columns().get(column).defaultValue()))
                 .toList();
+    }
+
+    private void noteDoubts(Map<Integer, Value> cells) {
+        if (key(cells).stream().anyMatch(KeyCheck::isDoubtful)) {
+            doubtfulKeys.add(table.key());
+        }
+        table.uniques().stream()
+                .filter(unique ->
+                        unique.stream().anyMatch(column -> SpoiltDigits.mayBe(cells.getOrDefault(column, Value.NULL))))
+                .forEach(doubtfulKeys::add);
     }
 
     private void check(Progress progress) throws IOException {
@@ -187,7 +202,7 @@ public final class CheckedSheet {
                         parent.observe(row.line(), cells);
                     }
                     List<Value> values = key(cells);
-                    hasDoubtfulKey |= values.stream().anyMatch(KeyCheck::isDoubtful);
+                    noteDoubts(cells);
                     String key = SqlText.row(values);
                     // A key that is still to be generated is like no other.
                     Long earlier = values.contains(Value.NULL) ? null : lineOfKey.putIfAbsent(key, row.line());

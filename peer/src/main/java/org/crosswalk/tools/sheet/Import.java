@@ -162,7 +162,7 @@ public final class Import {
             if (mayLackParents && e.code().equals("foreign_key")) {
                 return;
             }
-            throw new SheetException(blamed(sheet.table, e) + ": " + e.getMessage() + advice(e));
+            throw new SheetException(blamed(remote.table(sheet.table.name()), e) + ": " + e.getMessage() + advice(e));
         } catch (IOException e) {
             inDoubt = e instanceof UnknownOutcomeException;
             throw new SheetException(lines(batch.firstKey(), batch.lastKey()) + ": " + e.getMessage());
@@ -208,9 +208,11 @@ public final class Import {
                 .orElse(lines(batch.firstKey(), batch.lastKey()));
     }
 
-    private static String advice(ApiException refusal) {
+    private String advice(ApiException refusal) {
         if (refusal.code().equals("duplicate_key")) {
-            return " (--upsert changes rows that are there)";
+            return plan.upsert()
+                    ? " (the line is for another row, which needs a key of its own)"
+                    : " (--upsert changes rows that are there)";
         }
         return refusal.status() == 413 ? " (use a smaller --batch)" : "";
     }

@@ -24,18 +24,20 @@ import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.tools.shell.Writes;
 
-/** Refuses a sheet with a key that looks new and may not be, which only the peer can tell. It comes before the first batch. */
+/** Refuses a sheet with a key or a UNIQUE value that looks new and may not be, which only the peer can tell. It comes before the first batch. */
 final class KeyCheck {
     private static final int TEXTS_OF_A_QUERY = 50_000;
 
     private final RemoteTables remote;
     private final CheckedSheet sheet;
     private final Table table;
+    private final List<Integer> columns;
     private final Map<List<Value>, Long> lines = new LinkedHashMap<>();
 
-    private KeyCheck(RemoteTables remote, CheckedSheet sheet) {
+    private KeyCheck(RemoteTables remote, CheckedSheet sheet, List<Integer> columns) {
         this.remote = remote;
         this.sheet = sheet;
+        this.columns = columns;
         table = sheet.table;
     }
 
@@ -44,12 +46,14 @@ final class KeyCheck {
     }
 
     static void run(RemoteTables remote, CheckedSheet sheet) throws IOException {
-        if (sheet.hasDoubtfulKey) {
-            KeyCheck check = new KeyCheck(remote, sheet);
-            sheet.forEach((line, cells) -> check.lines.put(sheet.key(cells), line));
+        for (List<Integer> columns : sheet.doubtfulKeys) {
+            KeyCheck check = new KeyCheck(remote, sheet, columns);
+            sheet.forEach((line, cells) -> check.lines.put(sheet.values(columns, cells), line));
             check.lines.keySet().removeIf(key -> key.contains(Value.NULL));
-            check.requireNoLostDigits();
-            if (sheet.table.key().equals(remote.table(sheet.table.name()).key())) {
+            if (!check.lines.isEmpty()) {
+                check.requireNoLostDigits();
+            }
+            if (columns.equals(remote.table(sheet.table.name()).key())) {
                 check.requireOneLineEach();
             }
         }
@@ -58,7 +62,7 @@ final class KeyCheck {
     /** A new key is refused if a spreadsheet makes it of one that the table has and the file lacks. */
     private void requireNoLostDigits() throws IOException {
         List<SetMultimap<Value, Value>> originals = new ArrayList<>();
-        for (int column : table.key()) {
+        for (int column : columns) {
             originals.add(originals(column));
         }
         Set<List<Value>> leftOut = sheet.keysLeftOut();
@@ -79,7 +83,7 @@ final class KeyCheck {
                 throw new SheetException(
                         requireNonNull(lines.get(key)),
                         "the key %s is what a spreadsheet makes of that of %s; open the column as text. If another row is meant, add it with SQL"
-                                .formatted(SqlText.row(key), table.describe(table.key(), original)));
+                                .formatted(SqlText.row(key), table.describe(columns, original)));
             }
         });
     }
@@ -145,10 +149,8 @@ final class KeyCheck {
     }
 
     private Set<List<Value>> shown(Collection<List<Value>> keys) throws IOException {
-        return new ShownRows(remote, sheet)
-                .of(keys.stream()
-                        .map(key -> Writes.cells(table, table.key(), key))
-                        .toList())
+        return new ShownRows(remote, sheet, columns)
+                .of(keys.stream().map(key -> Writes.cells(table, columns, key)).toList())
                 .keySet();
     }
 }

@@ -17,11 +17,11 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.tools.shell.Writes;
 
-/** Asks the peer what it shows under the keys of a sheet's rows. */
-record ShownRows(RemoteTables remote, CheckedSheet sheet) {
+/** Asks the peer what it shows under the values that a sheet's rows have in the columns {@code by}. */
+record ShownRows(RemoteTables remote, CheckedSheet sheet, List<Integer> by) {
     private static final int KEYS_OF_A_QUERY = 1000;
 
-    /** By their keys, with the columns that the given rows have, and all of a foreign key in which they have a placeholder. */
+    /** By those values, with the columns that the given rows have, and all of a foreign key in which they have a placeholder. */
     Map<List<Value>, Map<Integer, Value>> of(Collection<Map<Integer, Value>> rows) throws IOException {
         Map<List<Value>, Map<Integer, Value>> shown = new HashMap<>();
         for (List<Map<Integer, Value>> part : Iterables.partition(rows, KEYS_OF_A_QUERY)) {
@@ -41,20 +41,20 @@ record ShownRows(RemoteTables remote, CheckedSheet sheet) {
                 .filter(key -> rows.stream().anyMatch(row -> namesPlaceholder(key, row)))
                 .flatMap(key -> key.columns().stream());
         List<Integer> columns = Streams.concat(
-                        table.key().stream(),
+                        by.stream(),
                         remote.table(table.name()).key().stream(),
                         rows.stream().flatMap(row -> row.keySet().stream()),
                         ofUnknownParents)
                 .distinct()
                 .toList();
         String query = "SELECT " + SqlText.columns(table, columns) + " FROM " + SqlText.name(table.name()) + " WHERE ("
-                + SqlText.columns(table, table.key()) + ") IN "
-                + rows.stream().map(row -> SqlText.row(sheet.key(row))).collect(joining(", ", "(", ")"));
+                + SqlText.columns(table, by) + ") IN "
+                + rows.stream().map(row -> SqlText.row(sheet.values(by, row))).collect(joining(", ", "(", ")"));
         Map<List<Value>, Map<Integer, Value>> shown = new HashMap<>();
         try {
             for (List<Value> row : remote.query(query).rows()) {
                 Map<Integer, Value> cells = Writes.cells(table, columns, row);
-                shown.put(sheet.key(cells), cells);
+                shown.put(sheet.values(by, cells), cells);
             }
         } catch (ApiException e) {
             if (rows.size() == 1 || !(e.status() == 413 || e.code().equals("bad_query"))) {

@@ -48,7 +48,7 @@ final class Upserts {
         this.remote = remote;
         this.sheet = sheet;
         table = remote.table(sheet.table.name());
-        Map<List<Value>, Map<Integer, Value>> shown = new ShownRows(remote, sheet).of(rows);
+        Map<List<Value>, Map<Integer, Value>> shown = new ShownRows(remote, sheet, sheet.table.key()).of(rows);
         List<Map<Integer, Value>> current = new ArrayList<>();
         for (Map<Integer, Value> cells : rows) {
             List<Value> key = sheet.key(cells);
@@ -174,6 +174,11 @@ final class Upserts {
                 .toList();
         Map<Integer, Value> sent = new HashMap<>(cells);
         table.key().forEach(column -> sent.computeIfAbsent(column, shown::get));
+        // The peer finds rows by their primary key, and one that has this line's is not the one that the sheet names.
+        if (shown.isEmpty() && !table.key().equals(sheet.table.key())) {
+            edits.add(new Edit.Insert(table, sent));
+            return;
+        }
         // An action may also move the row to another key.
         if (shown.isEmpty() || acted.stream().anyMatch(table.key()::contains)) {
             edits.add(new Edit.Upsert(table, sent));
@@ -186,16 +191,21 @@ final class Upserts {
             unchangedRows++;
             return;
         }
-        table.key().forEach(column -> sent.put(column, shown.get(column)));
+        List<Value> key = table.key().stream().map(shown::get).toList();
         // Were the row gone by then, these cells alone would make a new one.
         edits.add(new Edit.Expect(
                 table,
-                table.key().stream().map(shown::get).toList(),
+                key,
                 Maps.filterKeys(
                         shown,
                         column -> sheet.table.key().contains(column)
                                 && !table.key().contains(column))));
-        edits.add(new Edit.Upsert(table, sent));
+        if (table.key().stream().anyMatch(sent::containsKey)) {
+            edits.add(new Edit.Update(table, key, sent));
+        } else {
+            table.key().forEach(column -> sent.put(column, shown.get(column)));
+            edits.add(new Edit.Upsert(table, sent));
+        }
     }
 
     private void requireNoLostDigits(int column, Value given, Map<Integer, Value> shown) {

@@ -1,6 +1,15 @@
 package org.crosswalk.tools.shell;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,7 +17,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.host.sql.syntax.StatementException;
@@ -30,6 +41,12 @@ final class Fills {
 
     /** Rows that may be the same, by a UNIQUE value, as one with a placeholder in its key. */
     private final Map<Table, List<List<Value>>> unmatched = new LinkedHashMap<>();
+
+    /** By the table's name: the updates of a UNIQUE value that are still to be asked about. */
+    private final ListMultimap<String, Pending.Change> renamed = LinkedListMultimap.create();
+
+    /** Those of rows that were entered both here and elsewhere. */
+    private final ListMultimap<String, Pending.Change> parted = LinkedListMultimap.create();
 
     Fills(RemoteTables remote, Pending pending) {
         this.remote = remote;
@@ -62,6 +79,12 @@ final class Fills {
                     : !table.uniques().isEmpty();
             if (change.row() != null && setsUnique) {
                 unmatched.computeIfAbsent(table, _ -> new ArrayList<>()).add(change.row());
+                List<Value> row = change.row();
+                if (change.edit() instanceof Edit.Update
+                        && table.uniques().stream()
+                                .anyMatch(unique -> !change.oldValues(unique).equals(Writes.pick(row, unique)))) {
+                    renamed.put(table.name(), change);
+                }
             }
         }
     }
@@ -72,6 +95,7 @@ final class Fills {
             match(entered, unmatched.getOrDefault(entered, List.of()));
             unmatched.remove(entered);
         }
+        requireNoneParted(table);
         List<Value> unchecked = placeholders.subList(absent.getOrDefault(table.name(), 0), placeholders.size());
         int most = Math.max(1, Pending.VALUES_IN_QUERY / table.columns().size());
         for (List<Value> some : Lists.partition(unchecked, most)) {
@@ -85,18 +109,61 @@ final class Fills {
         absent.put(table.name(), placeholders.size());
     }
 
+    /** Of rows with one UNIQUE value, any that has a placeholder in its key may become one of the others. */
     private void match(Table table, List<List<Value>> rows) throws IOException {
         for (List<Integer> unique : table.uniques()) {
-            Map<List<Value>, List<Value>> keys = new HashMap<>();
-            rows.forEach(row -> keys.put(Writes.pick(row, unique), Pending.key(table, row)));
-            for (List<Value> other : Pending.rowsWith(remote, table, unique, keys.keySet(), List.of())) {
-                List<Value> key = keys.getOrDefault(Writes.pick(other, unique), List.of());
-                if (!key.equals(Pending.key(table, other))) {
-                    Pending.key(table, other).stream()
-                            .filter(value -> !value.isReal() && !key.contains(value))
-                            .forEach(placeholders::add);
-                }
+            Set<List<Value>> names = rows.stream()
+                    .map(row -> Writes.pick(row, unique))
+                    .filter(name -> !name.contains(Value.NULL))
+                    .collect(toSet());
+            SetMultimap<List<Value>, List<Value>> keys = LinkedHashMultimap.create();
+            Streams.concat(
+                            rows.stream(),
+                            Pending.rowsWith(remote, table, unique, names, List.of()).stream(),
+                            pending.rowsOf(table).stream().flatMap(change -> Stream.ofNullable(change.row())))
+                    .filter(row -> names.contains(Writes.pick(row, unique)))
+                    .forEach(row -> keys.put(Writes.pick(row, unique), Pending.key(table, row)));
+            for (Collection<List<Value>> alike : keys.asMap().values()) {
+                alike.stream()
+                        .flatMap(List::stream)
+                        .filter(value -> !value.isReal() && !alike.stream().allMatch(key -> key.contains(value)))
+                        .forEach(placeholders::add);
             }
         }
+    }
+
+    /** Derived rows that have found an own row by a UNIQUE value stay with that value, and not with the row. */
+    private void requireNoneParted(Table child) throws IOException {
+        for (Table.ForeignKey key : child.foreignKeys()) {
+            Table parent = remote.table(key.parent());
+            for (Pending.Change change : List.copyOf(renamed.get(parent.name()))) {
+                if (isMerged(remote.why(parent, change.oldKey()))) {
+                    parted.put(parent.name(), change);
+                }
+                renamed.remove(parent.name(), change);
+            }
+            Set<List<Value>> ids = parted.get(parent.name()).stream()
+                    .map(change -> Writes.pick(requireNonNull(change.row()), key.parentColumns()))
+                    .collect(toSet());
+            if (!ids.isEmpty()
+                    && !pending.rowsWith(remote, child, key.columns(), ids).isEmpty()) {
+                throw Pending.unseen(
+                        child, "its rows may have found a row of " + parent.name() + " by a value that is changed");
+            }
+        }
+    }
+
+    private boolean isMerged(JsonNode explanation) {
+        return explanation
+                        .path("existence")
+                        .valueStream()
+                        .filter(source -> Set.of("shown", "agrees")
+                                .contains(source.path("state").asText()))
+                        .map(source -> source.path("origin")
+                                .asText()
+                                .equals(remote.peer().name()))
+                        .distinct()
+                        .count()
+                > 1;
     }
 }

@@ -1,6 +1,7 @@
 package org.crosswalk.tools.shell;
 
 import java.io.IOException;
+import org.crosswalk.host.client.ColumnsInForce;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.StatementException;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShellSession {
     private final RemoteTables remote;
     private final boolean isAttended;
+    private @Nullable RemoteTables inForce;
     private @Nullable Transaction open;
     private boolean hasFailed;
 
@@ -52,7 +54,7 @@ public final class ShellSession {
                 if (open != null) {
                     throw new StatementException("a transaction is open already");
                 }
-                open = new Transaction(remote, isAttended);
+                open = begin();
                 yield new StatementResult("Transaction begun.", null);
             }
             case SqlParser.CommitContext _ -> {
@@ -68,10 +70,18 @@ public final class ShellSession {
     }
 
     private StatementResult runAlone(SqlParser.StatementContext statement) throws IOException {
-        Transaction alone = new Transaction(remote, isAttended);
+        Transaction alone = begin();
         alone.run(statement);
         String id = alone.commit(false);
         return alone.last().endedWith(id == null ? "." : " in " + id + ".");
+    }
+
+    /** A person's shell may stay open while the definition changes. */
+    private Transaction begin() throws IOException {
+        if (inForce == null || isAttended) {
+            inForce = ColumnsInForce.of(remote);
+        }
+        return new Transaction(inForce, isAttended);
     }
 
     private Transaction end() {

@@ -155,8 +155,10 @@ class ImportEchoTest extends WithRegistry {
                 if (path.equals("/v1/transactions")) {
                     new ShellSession(new RemoteTables(west, direct)).run("UPDATE unit SET code = 'X' WHERE id = 2");
                 }
-                JsonNode answer =
-                        direct.send("POST", path, exchange.getRequestBody().readAllBytes());
+                JsonNode answer = direct.send(
+                        exchange.getRequestMethod(),
+                        path,
+                        exchange.getRequestBody().readAllBytes());
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write(answer.toString().getBytes(UTF_8));
             }

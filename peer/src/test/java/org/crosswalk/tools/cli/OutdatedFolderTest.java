@@ -1,0 +1,35 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The commands, in a folder whose schema is not the one that the peer runs. */
+class OutdatedFolderTest extends WithOwnNetwork {
+    @BeforeEach
+    void enter() throws Exception {
+        campus(
+                "north",
+                "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2) DEFAULT 1.25, room VARCHAR(9));");
+        start();
+        registry.commit("north", "INSERT INTO exam VALUES (1, 7.25, NULL), (2, 5, NULL)");
+    }
+
+    @Test
+    void valuesAreFittedToThePeersColumns() throws Exception {
+        Files.writeString(
+                registry.folder.resolve("peers/north/schema.sql"),
+                "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(3,1) DEFAULT 2, room VARCHAR(2));");
+
+        registry.ok("sql", "north", """
+                INSERT INTO exam VALUES (3, 8.75, NULL);
+                UPDATE exam SET grade = DEFAULT WHERE student = 2;
+                UPDATE exam SET grade = grade - 1 WHERE student = 1""");
+        registry.ok("import", "north", "exam", sheet("student,grade,room", "4,9.15,Aula"));
+
+        assertThat(registry.rows("north", "SELECT * FROM exam ORDER BY 1"))
+                .containsExactly("1,6.25,", "2,1.25,", "3,8.75,", "4,9.15,Aula");
+    }
+}
