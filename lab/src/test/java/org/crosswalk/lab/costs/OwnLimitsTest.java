@@ -9,8 +9,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An own transaction that would not fit into the heap is refused before it has filled that. */
 class OwnLimitsTest {
@@ -50,6 +52,32 @@ class OwnLimitsTest {
                 List.of(new Edit.Delete(network.rows("a", "course").getFirst().table(), List.of(one)))));
         assertThat(network.bench.costs().of(Costs.Count.READ_BYTES)).isLessThan(500_000_000);
         assertThat(network.rows("a", "course")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("a row's record has the texts of its last few edits, and they all count")
+    void earlierDraftsDoNotCountAgainstASheet() {
+        SmallNetwork network = new SmallNetwork(
+                Map.of("a", "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER, essay TEXT);"), "");
+        commit(
+                network,
+                IntStream.range(0, 60)
+                        .mapToObj(id -> network.insert("a", "exam", new Value.Int(id)))
+                        .toList());
+        List<Step.Change> exams = network.rows("a", "exam");
+        for (int draft = 0; draft < 8; draft++) {
+            Value essay = new Value.Text(draft + "x".repeat(1_000_000));
+            exams.forEach(exam ->
+                    commit(network, List.of(new Edit.Update(exam.table(), exam.key(), Map.of(2, essay)))));
+        }
+
+        assertThat(commit(
+                        network,
+                        exams.stream()
+                                .<Edit>map(
+                                        exam -> new Edit.Update(exam.table(), exam.key(), Map.of(1, new Value.Int(7))))
+                                .toList()))
+                .isInstanceOf(Outcome.Committed.class);
     }
 
     private static void assertTooLarge(Outcome outcome) {

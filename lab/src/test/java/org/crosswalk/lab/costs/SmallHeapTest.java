@@ -87,6 +87,19 @@ class SmallHeapTest {
         awaitAtSouth("SELECT count(*) FROM exam WHERE term = 'spring'", 400);
     }
 
+    @Test
+    void aSmallSheetRefersToRowsWithLongTexts() throws IOException {
+        String appeals = "CREATE TABLE appeal (exam INTEGER PRIMARY KEY%s);";
+        start(
+                appeals.formatted(""),
+                EXAMS + appeals.formatted(" REFERENCES exam"),
+                "mapping m: north.appeal(exam: e) -> south.appeal(exam: e).");
+        load("south", 400, 5, id -> put("south", "exam", id, "autumn", text(400_000, id)));
+
+        load("north", 400, 400, id -> put("north", "appeal", id));
+        awaitAtSouth("SELECT count(*) FROM appeal", 400);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", ", essay: e"})
     void aLateEditMeetsALongPast(String mapped) throws IOException {

@@ -57,6 +57,11 @@ public final class Batch {
         return bytesPut;
     }
 
+    /** For a record that is stored already, and took the same work to make. */
+    void countAsPut(int bytes) {
+        bytesPut += bytes;
+    }
+
     /** Takes over the writes of a batch on a {@link Branch}. This one has changed none of their keys or counters. */
     public void takeOver(Batch branch) {
         writes.putAll(branch.writes);

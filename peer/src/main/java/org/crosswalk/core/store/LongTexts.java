@@ -47,6 +47,8 @@ public final class LongTexts {
         byte[] digest = Hashing.sha256().hashBytes(record).asBytes();
         if (batch.get(space.get().raw(digest)) == null) {
             batch.put(space.get().raw(digest), record);
+        } else {
+            batch.countAsPut(record.length);
         }
         return digest;
     }

@@ -116,6 +116,17 @@ public final class Constraints {
         return List.of(probe);
     }
 
+    /** Whether a row shows with these values. A heavy one does not stay in the heap, since each of many short children may have its own. */
+    boolean exists(Columns by, Value[] values) {
+        boolean[] isFound = {false};
+        long bulk = rows.bulkRead();
+        rows.glance(() -> {
+            isFound[0] = !having(by, values, 1).isEmpty();
+            return rows.bulkRead() == bulk;
+        });
+        return isFound[0];
+    }
+
     /** At least so many of the items that show a row with these values, if there are that many. */
     public List<Row> having(Columns by, Value[] values, int enough) {
         Set<Row> found = new LinkedHashSet<>(2);

@@ -192,7 +192,7 @@ final class FaultFinder {
         for (Reference reference : constraints.of(item.row.rel).parents()) {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
-                    && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                    && !constraints.exists(reference.parent(), values)) {
                 if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))
                         || isLostInARace(reference.parent(), values)) {
                     item.leaveToHolds(item.row);
@@ -207,7 +207,7 @@ final class FaultFinder {
         for (Reference reference : constraints.of(item.row.rel).children()) {
             if (reference.parent().differ(was, item.now())
                     && reference.parent().of(was) instanceof Value[] values
-                    && constraints.having(reference.parent(), values, 1).isEmpty()) {
+                    && !constraints.exists(reference.parent(), values)) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
                     if (purpose == Purpose.REFUSE_UNLESS_RACE || (purpose.isOwn() && isOnlyEcho(child, item.row))) {
                         item.leaveToHolds(child);
