@@ -1,6 +1,7 @@
 package org.crosswalk.host.credentials;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The people who have tokens of their own at one peer. Its file keeps a hash of each token, and the rights as they were written. */
@@ -31,19 +33,25 @@ public final class People {
 
     private final Path folder;
     private final Path file;
+    /** It has an empty file for each ended token, and lies outside {@code secrets/}, so that no copy of that brings one back. */
+    private final Path removed;
+
     private final Map<String, Person> byTokenHash = new HashMap<>();
     private List<?> readVersion = List.of();
 
     public People(Credentials credentials) {
         folder = credentials.folder();
         file = folder.resolve(FILE);
+        removed = requireNonNull(folder.getParent()).resolveSibling(".removed");
     }
 
     public List<Person> list() throws IOException {
         try {
-            return List.of(new ObjectMapper()
-                    .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-                    .readValue(Files.readAllBytes(file), Person[].class));
+            return Stream.of(new ObjectMapper()
+                            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                            .readValue(Files.readAllBytes(file), Person[].class))
+                    .filter(person -> !Files.exists(removed.resolve(hash(person.tokenHash()))))
+                    .toList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (JsonProcessingException e) {
@@ -80,10 +88,27 @@ public final class People {
         return Files.exists(file)
                 && PrivateFiles.underLock(folder, () -> {
                     List<Person> people = new ArrayList<>(list());
-                    boolean wasThere = people.removeIf(person -> person.name().equalsIgnoreCase(name));
+                    List<Person> gone = people.stream()
+                            .filter(person -> person.name().equalsIgnoreCase(name))
+                            .toList();
+                    people.removeAll(gone);
                     save(people);
-                    return wasThere;
+                    for (Person person : gone) {
+                        PrivateFiles.write(
+                                PrivateFiles.createSharedFolder(removed).resolve(hash(person.tokenHash())), "");
+                    }
+                    return !gone.isEmpty();
                 });
+    }
+
+    /** People have one home. What stayed behind would be outdated by the next change. */
+    public void moveTo(Credentials other) throws IOException {
+        PrivateFiles.underLock(folder, () -> {
+            if (Files.exists(file)) {
+                new People(other).save(list());
+            }
+            return Files.deleteIfExists(file);
+        });
     }
 
     synchronized @Nullable Person holderOf(String token) {

@@ -13,6 +13,8 @@ import org.crosswalk.host.credentials.PrivateFiles;
 
 /** A network folder for one peer's machine: the definition that is in force, and that peer's secrets alone. */
 public final class Bundle {
+    private static final String BUNDLED = ".bundled";
+
     private Bundle() {}
 
     /** Fails unless a bundle can be made there. */
@@ -31,17 +33,25 @@ public final class Bundle {
         applied.copyTo(bundle);
         Credentials credentials = Credentials.of(network, peer);
         Path secrets = PrivateFiles.createFolder(Credentials.of(bundle, peer).folder());
+        // Whoever was removed in an earlier bundle, or will be here while the peer runs, must not come back with this
+        // one.
+        boolean takesPeople = !wasGiven(network, peer)
+                && !Files.exists(credentials.folder().resolve(BUNDLED))
+                && !applied.isRunning(peer);
         try (Stream<Path> files = Files.list(credentials.folder())) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                // Whoever was removed in an earlier bundle, or will be here while the peer runs, must not come back
-                // with this one.
-                boolean isOutdated = file.endsWith(People.FILE) && (wasGiven(network, peer) || applied.isRunning(peer));
-                if (!file.getFileName().toString().startsWith(".") && !isOutdated) {
+                if (!file.getFileName().toString().startsWith(".") && !file.endsWith(People.FILE)) {
                     PrivateFiles.sync(Files.copy(file, secrets.resolve(file.getFileName())));
                 }
             }
         }
         PrivateFiles.sync(secrets);
+        if (takesPeople) {
+            new People(credentials).moveTo(Credentials.of(bundle, peer));
+        }
+        PrivateFiles.write(
+                credentials.folder().resolve(BUNDLED),
+                "This peer has had a bundle, so a further one takes no people along.\n");
         // The peer will mark only its own copy. A later bundle, for a machine that was lost, has to say that it has
         // run.
         credentials.markAsRun();
@@ -66,8 +76,20 @@ public final class Bundle {
                         && !Files.exists(data));
     }
 
+    /** Whether a bundle has the peer's people. The mark also gets into a bundle, with a copy of new credentials. */
+    public static boolean hasThePeople(Path network, String peer) {
+        return wasGiven(network, peer) && Issuer.hasAuthority(network);
+    }
+
+    /** Before a peer's credentials are copied to its bundle. Earlier releases have left the people of long ago among them. */
+    public static void dropOutdatedPeople(Path network, String peer) throws IOException {
+        if (hasThePeople(network, peer)) {
+            Files.deleteIfExists(Credentials.of(network, peer).folder().resolve(People.FILE));
+        }
+    }
+
     /** Whether this folder has the mark of that. */
-    public static boolean wasGiven(Path network, String peer) {
+    private static boolean wasGiven(Path network, String peer) {
         return Files.exists(mark(network, peer));
     }
 

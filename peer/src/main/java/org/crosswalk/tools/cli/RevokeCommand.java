@@ -3,6 +3,7 @@ package org.crosswalk.tools.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import org.crosswalk.host.credentials.Issuer;
+import org.crosswalk.host.process.Bundle;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,6 +21,7 @@ final class RevokeCommand extends RosterCommand {
     void change(Issuer issuer, PrintWriter out) throws IOException {
         if (replace) {
             issuer.replace(peer);
+            Bundle.dropOutdatedPeople(network.folder, peer);
             out.println("Replaced the certificate and tokens of %s. If it runs from a bundle, copy secrets/%1$s there."
                     .formatted(peer));
         } else {

@@ -16,7 +16,7 @@ abstract class RosterCommand implements Callable<Integer> {
     private CommandSpec spec;
 
     @Mixin
-    private NetworkArgument network;
+    NetworkArgument network;
 
     abstract void change(Issuer issuer, PrintWriter out) throws IOException;
 

@@ -39,7 +39,7 @@ final class UserCommand {
 
         /** A change in a folder that the peer does not run from would seem to be made, and not hold. */
         People people() throws IOException {
-            if (Bundle.wasGiven(peer.network.folder, peer.name())) {
+            if (Bundle.hasThePeople(peer.network.folder, peer.name())) {
                 throw new IllegalArgumentException(
                         peer.name() + " runs from a bundle, which has its people; run this command on that folder");
             }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UserCommandTest extends WithClerks {
     @Test
@@ -72,6 +74,46 @@ class UserCommandTest extends WithClerks {
         run(0, "user", "remove", first, "north", "ada");
         registry.ok("bundle", "north", second);
         assertThat(run(0, "user", "list", second, "north")).doesNotContain("ada");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newCredentialsLeaveABundlesPeopleAsTheyAre(boolean isOfAnEarlierRelease) throws Exception {
+        clerk("ada", GRADES);
+        Path bundle = scratch.resolve("bundle");
+        Path people = registry.folder.resolve("secrets/north/people.json");
+        String old = Files.readString(people);
+        registry.stop("north");
+        registry.ok("bundle", "north", bundle);
+        assertThat(people).doesNotExist();
+        if (isOfAnEarlierRelease) {
+            Files.writeString(people, old);
+        }
+        run(0, "user", "remove", bundle, "north", "ada");
+        run(0, "user", "add", bundle, "north", "bo", "--may", "read student");
+        registry.ok("revoke", "north", "--replace");
+        Site.system("cp", "-r", registry.folder.resolve("secrets/north"), bundle.resolve("secrets"));
+        assertThat(run(0, "user", "list", bundle, "north")).contains("bo").doesNotContain("ada");
+    }
+
+    @Test
+    void aSecondBundleHasNoPeopleAlthoughTheFirstWasOfARunningPeer() throws Exception {
+        clerk("ada", GRADES);
+        registry.ok("bundle", "north", scratch.resolve("first"));
+        registry.stop("north");
+        registry.ok("bundle", "north", scratch.resolve("second"));
+        assertThat(run(0, "user", "list", scratch.resolve("second"), "north")).doesNotContain("ada");
+    }
+
+    @Test
+    void aCopyOfTheSecretsBringsNobodyBack() throws Exception {
+        Clerk ada = clerk("ada", GRADES);
+        Path people = registry.folder.resolve("secrets/north/people.json");
+        String old = Files.readString(people);
+        run(0, "user", "remove", registry.folder, "north", "ada");
+        Files.writeString(people, old);
+        assertThat(ada.get("/v1/status")).startsWith("401");
+        assertThat(clerk("ada", GRADES).get("/v1/status")).startsWith("200");
     }
 
     @Test
