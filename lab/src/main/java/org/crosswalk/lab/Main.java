@@ -5,6 +5,7 @@ import org.crosswalk.lab.costs.FlatCommand;
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.register.OneDatabaseCommand;
+import org.crosswalk.lab.rights.RightsCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
 import org.crosswalk.lab.scenario.UpgradeCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             SimulateCommand.class,
             PropertiesCommand.class,
             OneDatabaseCommand.class,
+            RightsCommand.class,
             WeekCommand.class,
             CountCommand.class,
             FlatCommand.class,

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */
 public final class Host {
     /** Virtual time begins on 1 January 2030. */
-    private static final long EPOCH_MS = 1_893_456_000_000L;
+    public static final long EPOCH_MS = 1_893_456_000_000L;
 
     private final Definitions definitions;
     private final String name;

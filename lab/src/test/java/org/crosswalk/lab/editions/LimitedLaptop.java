@@ -105,21 +105,19 @@ final class LimitedLaptop implements Observer {
         Table table = requireNonNull(network.peer(peer).tables().get(words[1]));
         List<Value> key = List.of(new Value.Text(words[2]));
         return switch (words[0]) {
-            case "set" ->
-                new Edit.Update(
-                        table,
-                        key,
-                        Map.of(
-                                table.position(words[3]),
-                                words[4].equals("NULL") ? Value.NULL : new Value.Text(words[4])));
+            case "set" -> new Edit.Update(table, key, Map.of(table.position(words[3]), value(words[4])));
             case "delete" -> new Edit.Delete(table, key);
             default ->
                 new Edit.Upsert(
                         table,
                         IntStream.range(2, words.length)
                                 .boxed()
-                                .collect(Collectors.toMap(i -> i - 2, i -> new Value.Text(words[i]))));
+                                .collect(Collectors.toMap(i -> i - 2, i -> value(words[i]))));
         };
+    }
+
+    private static Value value(String word) {
+        return word.equals("NULL") ? Value.NULL : new Value.Text(word);
     }
 
     void dropForeignKeysOfPad() {
@@ -141,6 +139,12 @@ final class LimitedLaptop implements Observer {
     void allowAlso(String right) {
         files.put(PADS_FILE, files.get(PADS_FILE).replace("may = [", "may = [\"" + right + "\","));
         redefine(false, "north");
+    }
+
+    /** In every file that has that text, at all three peers. */
+    void redefine(String text, String replacement) {
+        files.replaceAll((_, file) -> file.replace(text, replacement));
+        redefine(false, "north", "south", "pad");
     }
 
     void dropState() {

@@ -101,6 +101,10 @@ public final class Refusals {
         };
     }
 
+    public boolean has(Tau txn) {
+        return all.containsKey(txn);
+    }
+
     public int count() {
         return all.size();
     }

@@ -95,6 +95,11 @@ final class Draft {
         return base != null && base.own() == null && isMoved() && !followsParents();
     }
 
+    /** Whether its author has entered it as a new row, and another peer's has come first. An expect alone enters nothing. */
+    boolean isAdopted() {
+        return isNamed && !isDeleted && seen == null && base != null && base.own() == null;
+    }
+
     /** Whether it is one with others by its name, and has been given another. */
     boolean isParting() {
         return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());

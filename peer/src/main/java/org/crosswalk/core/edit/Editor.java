@@ -24,7 +24,6 @@ import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Table;
-import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -54,6 +53,7 @@ public final class Editor implements VisibleRows {
 
     private Permission permission = new Permission(null);
     private Runnable checkOfUndo = () -> {};
+    private Runnable checkOfShownUndo = () -> {};
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -128,10 +128,12 @@ public final class Editor implements VisibleRows {
         if (undo != null) {
             permission.toUndo(undo, rows.batch);
             List<Change> changes = new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
-            checkOfUndo = permission.toApply(changes, plan, rows);
+            checkOfUndo = permission.toApply(changes, plan, rows.present());
+            checkOfShownUndo = permission.toApply(changes, plan, visibility);
             return changes;
         }
         sheet.finish(expects);
+        permission.toEnterUntyped(sheet.drafts(), plan, sheet::find);
         events = new OwnEvents(plan, rows, visibility, constraints, permission, stamp);
         events.log(sheet.drafts());
         return events.changes();
@@ -139,10 +141,8 @@ public final class Editor implements VisibleRows {
 
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
-        try {
-            checkOfUndo.run();
-        } catch (ForbiddenException e) {
-            return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
+        if (Permission.refusalBy(checkOfUndo) instanceof Outcome.Refused refusal) {
+            return refusal;
         }
         if (events == null
                 || (!plan.hasLocalMappings && events.changes().stream().allMatch(change -> !change.rel.speaksHere()))) {
@@ -161,6 +161,9 @@ public final class Editor implements VisibleRows {
 
     /** Once it is uncovered. Mappings have also read what is hidden, so readers may lack a row that was named, or see another value than was typed. */
     public Outcome.@Nullable Refused checkWhatReadersSee() {
+        if (Permission.refusalBy(checkOfShownUndo) instanceof Outcome.Refused refusal) {
+            return refusal;
+        }
         Tables shown = visibility.tables();
         return sheet.drafts().stream()
                 .filter(draft -> draft.isNamed && !draft.isDeleted && !draft.isHeld && !isSeen(draft, shown))

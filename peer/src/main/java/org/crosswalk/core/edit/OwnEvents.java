@@ -90,7 +90,7 @@ final class OwnEvents {
                 insert(
                         draft,
                         met.isEmpty() && draft.rel.naming() == null ? deletion.hiddenRow(draft.rel, draft.key()) : met);
-            } else if (draft.seen == null && draft.base.own() == null) {
+            } else if (draft.isAdopted()) {
                 insert(draft, List.of());
             } else if (draft.hasTypedAValue() || draft.isHeld) {
                 // An edit of a held row is refused unless it lifts the hold, also one that only repeats its values.

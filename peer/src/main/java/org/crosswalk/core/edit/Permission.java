@@ -1,23 +1,27 @@
 package org.crosswalk.core.edit;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -64,32 +68,71 @@ record Permission(@Nullable Rights rights) {
     }
 
     /** What an undo leaves is known only once it is applied, so this returns the check that is to be made then. */
-    Runnable toApply(List<Change> undo, Plan plan, Rows rows) {
-        List<Runnable> checks = new ArrayList<>();
-        for (Change change : rights == null ? List.<Change>of() : undo) {
-            for (Rel rel : change.rel.isBindings() ? plan.owners : List.of(change.rel)) {
-                Image before = new Tables(plan, rows.present()).row(rel, change.row);
-                checks.add(() -> toTurn(before, new Tables(plan, rows.present()).row(rel, change.row), plan.self));
-            }
+    Runnable toApply(List<Change> changes, Plan plan, World world) {
+        if (rights == null) {
+            return () -> {};
         }
-        return () -> checks.forEach(Runnable::run);
+        UndoEffects effects = new UndoEffects(plan, world, changes);
+        return () -> effects.turns()
+                .forEach(turn -> toTurn(
+                        turn.before(), turn.after(), changes.getFirst().body.latest()));
     }
 
-    /** Whoever may insert a row may take that back, if she may also write what other peers have entered in it. */
-    private void toTurn(@Nullable Image before, @Nullable Image after, int self) {
+    static Outcome.@Nullable Refused refusalBy(Runnable check) {
+        try {
+            check.run();
+            return null;
+        } catch (ForbiddenException e) {
+            return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Whoever may insert a row may take that back, if she may also write all that has been entered in it. */
+    private void toTurn(@Nullable Image before, @Nullable Image after, Tau undone) {
         if (before != null && after != null) {
             toUpdate(before.rel(), before.values(), after.values(), Set.of());
-        } else if (before != null) {
-            Set<Integer> ofOthers = IntStream.range(0, before.rel().width)
+        } else if (before != null
+                && before.parts().stream()
+                        .flatMap(part -> part.life().births().stream())
+                        .anyMatch(undone::isOfSameTxn)) {
+            Set<Integer> entered = IntStream.range(0, before.rel().width)
                     .filter(c -> !before.rel().table.columns().get(c).isDropped())
                     .filter(c -> before.cells().get(c).stream()
                             .anyMatch(cell -> cell.kind() == Cell.Kind.ENTERED
-                                    && cell.author().origin() != self))
+                                    && (cell.author().origin() != undone.origin()
+                                            || cell.route().size() == 1)))
                     .boxed()
                     .collect(Collectors.toSet());
-            toInsert(before.rel(), before.values(), ofOthers);
-        } else if (after != null) {
-            toWriteAllOf(after.rel(), after.values());
+            toInsert(before.rel(), before.values(), entered);
+        } else if ((before != null ? before : after) instanceof Image row) {
+            toWriteAllOf(row.rel(), row.values());
+        }
+    }
+
+    /** After the last edit: the rows that a transaction enters although no edit has inserted them. */
+    void toEnterUntyped(List<Draft> drafts, Plan plan, BiFunction<Rel, List<Value>, @Nullable Draft> rows) {
+        for (Draft draft : rights == null ? List.<Draft>of() : drafts) {
+            if (draft.isAdopted()) {
+                toInsert(draft.rel, draft.values, Set.of());
+            }
+            for (Table.ForeignKey reference :
+                    draft.isDeleted ? List.<Table.ForeignKey>of() : draft.rel.table.foreignKeys()) {
+                Rel parent = plan.rel(reference.parent());
+                List<Value> key =
+                        reference.columns().stream().map(c -> draft.values[c]).toList();
+                if (reference.columns().stream().anyMatch(draft.typed::get)
+                        && key.stream().anyMatch(Unknown.SHARED::is)
+                        && reference.parentColumns().equals(parent.table.key())
+                        && rows.apply(parent, key) == null) {
+                    Value[] row = new Value[parent.width];
+                    Arrays.setAll(
+                            row,
+                            c -> parent.keyPlace[c] < 0
+                                    ? parent.table.columns().get(c).defaultValue()
+                                    : key.get(parent.keyPlace[c]));
+                    toInsert(parent, row, Set.of());
+                }
+            }
         }
     }
 

@@ -10,8 +10,9 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.admission.waiting.Gate;
+import org.crosswalk.core.delivery.Refusals;
 import org.crosswalk.core.edit.Editor;
-import org.crosswalk.core.laptops.LaptopRights;
+import org.crosswalk.core.laptops.OwnEdits;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private final Plan plan;
     private final Steps steps;
+    private final Refusals refusals;
     private final Tau stamp;
     private final Replay replay;
     private final Editor editor;
@@ -43,6 +45,7 @@ final class Attempt {
     Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
         plan = core.plan;
         steps = core.steps;
+        refusals = core.delivery.refusals;
         this.stamp = stamp;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
@@ -75,12 +78,14 @@ final class Attempt {
         } catch (ForbiddenException e) {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
-        if (LaptopRights.check(plan, replay.rows, stamp, changes) instanceof Outcome.Refused refusal) {
+        OwnEdits limits = new OwnEdits(plan, replay.rows, refusals, stamp, changes);
+        if (limits.checkBefore() instanceof Outcome.Refused refusal) {
             return refusal;
         }
         hasApplied = true;
         result = new Result(stamp, accepted, changes, arrival, replay.apply(changes, arrival));
-        Outcome.Refused refusal = editor.checkThatAllShows();
+        Outcome.Refused refusal = limits.checkAfter();
+        refusal = refusal != null ? refusal : editor.checkThatAllShows();
         refusal = refusal != null
                 ? refusal
                 : constraints.apply(arrival.main(), accepted.terms().orHold());

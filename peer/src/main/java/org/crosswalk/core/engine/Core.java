@@ -85,7 +85,7 @@ final class Core {
         steps = new Steps(plan, batch, meta);
         holds = new Holds(plan, meta, rows, visibility, steps, limits);
         delivery = new Delivery(plan, batch, meta, limits, identity.peerKey(), inbound);
-        replay.screen = laptops = new LimitedLaptops(plan, rows, delivery);
+        replay.screen = laptops = new LimitedLaptops(plan, rows, meta, delivery);
         history = new KeptHistory(this);
         holds.observeBy(history.losses);
         gate = new Gate(plan, batch, rows, visibility, delivery.pages);
@@ -130,6 +130,17 @@ final class Core {
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         commits.log(stamp, changes, memo, Signature.NONE);
+    }
+
+    /** Logs some of what has been decided of limited laptops' changes, and returns whether there was any. */
+    boolean logVerdicts() {
+        List<Change> verdicts = laptops.verdicts.takeUnlogged();
+        if (!verdicts.isEmpty()) {
+            Tau stamp = clock.forTransaction(delivery.wallMs());
+            log(stamp, verdicts, null);
+            delivery.outboxes.announce(delivery.outboxes.newRoot(stamp));
+        }
+        return !verdicts.isEmpty();
     }
 
     /** Gives the answers that are due, and shows the waves that have become whole. */

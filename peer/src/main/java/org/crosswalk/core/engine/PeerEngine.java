@@ -219,6 +219,8 @@ public final class PeerEngine implements Engine {
         isBusy |= core.holds.tryMore();
         isBusy |= core.steps.sweep();
         hasWorked |= core.history.logSome();
+        // Its stamp could overtake a large commit's.
+        hasWorked |= submissions.isEmpty() && core.logVerdicts();
 
         if (core.jobs.isEmpty()) {
             core.isFollowingEdition = false;

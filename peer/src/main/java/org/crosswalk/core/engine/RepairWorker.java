@@ -21,6 +21,8 @@ record RepairWorker(Core core) implements Recovery.Worker {
         if (changes.removeIf(Change::isLateStart)) {
             core.plan.startLate(LateStarts.all(core.batch));
         }
+        changes.stream().filter(Change::isVerdict).forEach(core.laptops.verdicts::noteLogged);
+        changes.removeIf(Change::isVerdict);
         // The disk may have been lost before it could log the end of these.
         changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);

@@ -191,7 +191,7 @@ final class Uptake {
         if (!own.isEmpty()) {
             core.apply(own, Set.of(), wave, 0, root);
         }
-        int flags = concern.drops() ? Message.DROPS : 0;
+        int flags = concern.drops() || concern.rereads() ? Message.DROPS : 0;
         List<List<Key>> pages = Lists.partition(speakers, core.limits.cachedRows());
         Firing firing = step(pages.isEmpty() ? List.of() : pages.getFirst(), wave, flags);
         for (int page = 1; page < pages.size(); page++) {

@@ -1,25 +1,23 @@
 package org.crosswalk.core.laptops;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.edit.UndoEffects;
+import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -27,139 +25,200 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.core.replay.Rows;
-import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
-import org.crosswalk.model.network.Right;
-import org.crosswalk.model.network.Table;
-import org.crosswalk.model.rights.ForbiddenException;
-import org.crosswalk.model.rights.TableRights;
+import org.crosswalk.model.network.Trust;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says whether one change keeps to a laptop's rights, at that laptop or at its campus. A row is the laptop's if it has ever met a right, and its
- * parents are the laptop's too. So a grade still counts if its student had left the faculty, and the laptop had not heard of that.
+ * Says whether one change keeps to a laptop's rights, at that laptop or at its campus. The laptop goes by its rows as they are. The campus
+ * goes by each state that the laptop may have been sent last, so a grade still counts if its student had left the faculty meanwhile.
  */
-public final class LaptopRights {
-    /**
-     * @param references those by which the rights to a parent limit this table
-     * @param defaults by column, each that it has ever had
-     */
-    private record Limit(
-            TableRights rights,
-            List<Table.ForeignKey> foreignKeys,
-            List<Table.ForeignKey> references,
-            List<List<Integer>> uniques,
-            SetMultimap<Integer, Value> defaults) {}
-
+final class LaptopRights {
     private final Plan plan;
     private final int laptop;
     private final TakenAlong takenAlong;
-    private final Map<Rel, Limit> limits = new HashMap<>();
+    private final Map<Rel, TableLimit> limits = new HashMap<>();
+    /** Those that have had the laptop. */
+    private final List<Network> editions;
+    /** The clock of the last of them that has changed this peer's trust, or -1. */
+    private final long lastRanking;
 
     private LaptopRights(Plan plan, int laptop) {
         this.plan = plan;
         this.laptop = laptop;
         takenAlong = new TakenAlong(plan, plan.peerName(laptop));
+        editions = plan.network.editions().stream()
+                .filter(edition -> edition.peers().containsKey(plan.peerName(laptop)))
+                .toList();
+        lastRanking = IntStream.range(1, editions.size())
+                .filter(i -> !trustIn(editions.get(i)).equals(trustIn(editions.get(i - 1))))
+                .mapToLong(i -> editions.get(i).since().clock())
+                .max()
+                .orElse(-1);
+    }
+
+    private Optional<Trust> trustIn(Network edition) {
+        return Optional.ofNullable(edition.peers().get(plan.peerName(plan.self)))
+                .map(Peer::trust);
     }
 
     /** Null if that peer has no limits, or is retired. */
     static @Nullable LaptopRights of(Plan plan, int peer) {
-        return may(plan.network, plan.peerName(peer)) == null ? null : new LaptopRights(plan, peer);
+        return TableLimit.may(plan.network, plan.peerName(peer)) == null ? null : new LaptopRights(plan, peer);
     }
 
-    static @Nullable Map<String, List<Right>> may(Network edition, String peer) {
-        return edition.peers().get(peer) instanceof Peer found ? found.trust().may() : null;
+    /** It was sent nothing that had ended by then. */
+    long firstClock() {
+        return editions.getFirst().since().clock();
     }
 
-    /** Before an own transaction is applied. Null if this peer may make it. */
-    public static Outcome.@Nullable Refused check(Plan plan, Rows rows, Tau stamp, List<Change> changes) {
-        if (of(plan, plan.self) instanceof LaptopRights own) {
-            for (Change change : changes) {
-                if (!own.allows(change, new Past(plan, rows, stamp))) {
-                    Table table = change.rel.table;
-                    return new Outcome.Refused(
-                            ForbiddenException.CODE,
-                            change.rel.isBindings()
-                                    ? "this laptop may not fill in that id"
-                                    : "this laptop may not make this change in " + table.title());
-                }
-            }
+    /** A row that has left the laptop may be outside its rights by now, and the undo would reach it at the campus. */
+    boolean allowsTurn(UndoEffects.Turn turn, Past past) {
+        Rel rel = turn.rel();
+        Image before = turn.before();
+        Image after = turn.after();
+        if (before == null || after == null) {
+            Image row = before == null ? after : before;
+            return row == null
+                    ? limit(rel).rights().writesByKey(turn.key())
+                            && !dependsOnParents(rel, new HashSet<>())
+                            && !isOnlyTakenAlong(rel)
+                    : writes(row, keyCells(rel, row.at(rel.key)), past);
         }
-        return null;
+        Map<Integer, Value> cells = IntStream.range(0, rel.width)
+                .filter(c -> !before.values()[c].equals(after.values()[c]))
+                .boxed()
+                .collect(Collectors.toMap(c -> c, c -> after.values()[c]));
+        return allowsEdit(before, cells, past);
     }
 
-    /** A constraint counts only if the table had it when it came under the rights. Neither a later one, nor a dropped column, may refuse what was accepted. */
-    private Limit limit(Rel rel) {
-        return limits.computeIfAbsent(rel, _ -> {
-            Table table = rel.table;
-            List<Table.ForeignKey> foreignKeys = new ArrayList<>(table.foreignKeys());
-            List<Table.ForeignKey> references = new ArrayList<>(table.foreignKeys());
-            List<List<Integer>> uniques = new ArrayList<>(table.uniques());
-            SetMultimap<Integer, Value> defaults = HashMultimap.create();
-            Set<Right> rights = new LinkedHashSet<>();
-            for (Network edition : plan.network.editions()) {
-                if (may(edition, plan.peerName(laptop)) == null) {
-                    rights.clear();
-                } else if (may(edition, plan.peerName(laptop)) instanceof Map<String, List<Right>> may
-                        && may.get(table.name()) instanceof List<Right> named
-                        && edition.peers().get(plan.peerName(plan.self)) instanceof Peer self
-                        && self.tables().get(table.name()) instanceof Table then) {
-                    rights.addAll(named);
-                    foreignKeys.removeIf(key -> then.foreignKeys().stream()
-                            .noneMatch(old -> old.parent().equals(key.parent())
-                                    && old.columns().equals(key.columns())));
-                    references.removeIf(key -> !may.containsKey(key.parent()) || !foreignKeys.contains(key));
-                    uniques.retainAll(then.uniques());
-                    Table ofLaptop = requireNonNull(
-                            edition.peer(plan.peerName(laptop)).tables().get(table.name()));
-                    IntStream.range(0, ofLaptop.columns().size())
-                            .forEach(c ->
-                                    defaults.put(c, ofLaptop.columns().get(c).defaultValue()));
-                }
-            }
-            return new Limit(new TableRights(table, List.copyOf(rights)), foreignKeys, references, uniques, defaults);
-        });
+    private TableLimit limit(Rel rel) {
+        return limits.computeIfAbsent(rel, _ -> TableLimit.of(plan, plan.peerName(laptop), rel.table));
     }
 
+    /** Whether no row has a say in it. Rights only grow, so that stays true. */
+    boolean alwaysAllows(Change change) {
+        Rel rel = change.rel;
+        if (change.count < 0 || change.kind == State.UNDO || (isOwnEnd(change) && !withdraws(change))) {
+            return true;
+        }
+        if (rel.isBindings() || !rel.hasRows || !change.body.isForReaders()) {
+            return !rel.isBindings();
+        }
+        Set<Integer> columns = Sets.union(spelled(change).keySet(), withdrawnColumns(change));
+        return columns.isEmpty() || (limit(rel).rights().writesEverywhere(columns) && isFreeOfOtherRows(rel));
+    }
+
+    /** For a change that it does not always allow. */
     boolean allows(Change change, Past past) {
         Rel rel = change.rel;
         List<Value> key = plan.open(change.row);
-        if (takesBack(change)) {
-            return true;
-        } else if (rel.isBindings()) {
+        if (rel.isBindings()) {
             return Plan.valuesOf(change.body).stream()
                     .filter(Value::isReal)
                     .allMatch(value -> allowsFill(key.getFirst(), value, past));
-        }
-        Map<Integer, Value> cells = rel.hasRows && change.body.isForReaders() ? written(change, key, past) : Map.of();
-        if (cells.isEmpty() || (limit(rel).rights.writesEverywhere(cells.keySet()) && isFreeOfOtherRows(rel))) {
+        } else if ((change.kind != State.END || isOwnEnd(change))
+                && LaptopChange.saysNothingNew(
+                        change, past.lastState(rel, key), past.last().row(rel, key))) {
             return true;
         }
-        boolean isLive = !past.rows(rel, rel.table.key(), key).isEmpty();
-        Iterator<Image> versions = namedBy(change, past).iterator();
-        if (!versions.hasNext()
-                && change.kind == State.ERASE
-                && change.body.birth().origin() == laptop) {
+        Map<Integer, Value> cells = written(change, past);
+        return mayWithdraw(change, key, past)
+                && (cells.isEmpty()
+                        || isKnownPlaceholder(change, key, cells, past)
+                        || mayWrite(change, key, cells, past));
+    }
+
+    private boolean mayWrite(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
+        Rel rel = change.rel;
+        boolean isNamed = findsItsRow(change, past);
+        if (!isNamed && change.kind == State.ERASE && change.body.birth().origin() == laptop) {
             // It deletes a row of its own that has never come in.
             return true;
         } else if (!hasGot(rel, rel.table.key(), key, past)) {
             return false;
+        } else if (rivalByKey(change, key, past) instanceof Image rival) {
+            // The laptop did not have that row, so what it once was does not count.
+            return writes(rival, cells, past.lastMoment())
+                    && allowsResult(rel, rival.values(), cells, past)
+                    && allowsResult(rel, newRow(change, key), cells, past);
+        } else if (isNamed) {
+            return wasEver(then -> namedBy(change, then), past, row -> allowsEdit(row, cells, past));
+        } else if (!past.rows(rel, rel.table.key(), key).isEmpty()) {
+            return wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> allowsEdit(row, cells, past));
         }
-        // An insert becomes one with whatever row has its key.
-        if (isLive && (change.body.exists() || !versions.hasNext())) {
-            versions = past.versions(rel, rel.table.key(), key).iterator();
-        }
-        if (versions.hasNext()) {
-            return wasEver(versions, row -> allowsEdit(row, cells, past));
-        }
-        Value[] blank = new Value[rel.width];
+        // What mappings have said of a row since it was deleted at the campus counts in the next one under its key.
+        return allowsResult(rel, newRow(change, key), cells, past)
+                && (change.kind != State.START
+                        || past.last().ghosts(rel, key).stream()
+                                .noneMatch(ghost -> ghost.life().isHidden())
+                        || !(past.after(change).row(rel, key) instanceof Image result)
+                        || allowsResult(rel, result.values(), cells, past));
+    }
+
+    /** An insert becomes one with whatever row has its key. It also takes the children of one whose delete is held for them. */
+    private @Nullable Image rivalByKey(Change change, List<Value> key, Past past) {
+        Rel rel = change.rel;
+        return !change.body.exists()
+                ? null
+                : past.fromTheStart()
+                        .versions(rel, rel.table.key(), key)
+                        .findFirst()
+                        .filter(last -> !births(last).contains(change.body.birth()))
+                        .filter(last -> !past.rows(rel, rel.table.key(), key).isEmpty() || hasChildren(last, past))
+                        .orElse(null);
+    }
+
+    private boolean hasChildren(Image parent, Past past) {
+        return plan.tables.stream()
+                .anyMatch(child -> child.table.foreignKeys().stream()
+                        .filter(key -> key.parent().equals(parent.rel().table.name()))
+                        .flatMap(key ->
+                                past.rows(child, key.columns(), at(parent.values(), key.parentColumns())).stream())
+                        .anyMatch(row -> !isOwn(row)));
+    }
+
+    /** With the defaults that it was entered under, which need not be today's. */
+    private Value[] newRow(Change change, List<Value> key) {
+        Rel rel = change.rel;
+        Value[] row = new Value[rel.width];
         Arrays.setAll(
-                blank, c -> rel.keyPlace[c] < 0 ? rel.table.columns().get(c).defaultValue() : key.get(rel.keyPlace[c]));
-        return allowsResult(rel, blank, cells, past);
+                row,
+                c -> change.body.cell(c) instanceof Cell cell
+                        ? cell.value()
+                        : plan.self == laptop
+                                ? rel.firstDefault(c)
+                                : rel.table.columns().get(c).defaultValue());
+        keyCells(rel, key).forEach((column, value) -> row[column] = value);
+        return row;
+    }
+
+    /** Of each row that has its key or its UNIQUE values, or that it refers to. */
+    Stream<Set<Tau>> birthsMet(Change change, Past past) {
+        Rel rel = change.rel;
+        if (rel.isBindings()) {
+            return Stream.of();
+        }
+        List<Value> key = plan.open(change.row);
+        Map<Integer, Value> cells = written(change, past);
+        Value[] after = namedBy(change, past)
+                .findFirst()
+                .map(row -> row.values().clone())
+                .orElseGet(() -> newRow(change, key));
+        cells.forEach((column, value) -> after[column] = value);
+        Stream<Image> parents = limit(rel).foreignKeys().stream()
+                .filter(reference -> !Collections.disjoint(reference.columns(), cells.keySet()))
+                .flatMap(reference -> past
+                        .rows(plan.rel(reference.parent()), reference.parentColumns(), at(after, reference.columns()))
+                        .stream());
+        return Streams.concat(
+                        Stream.ofNullable(rivalByKey(change, key, past)),
+                        rivalsByUnique(rel, after, cells, past),
+                        parents)
+                .map(LaptopRights::births);
     }
 
     boolean findsItsRow(Change change, Past past) {
@@ -175,13 +234,13 @@ public final class LaptopRights {
     private boolean isFreeOfOtherRows(Rel rel) {
         return !dependsOnParents(rel, new HashSet<>())
                 && !isOnlyTakenAlong(rel)
-                && limit(rel).foreignKeys.stream().noneMatch(key -> isOnlyTakenAlong(plan.rel(key.parent())));
+                && limit(rel).foreignKeys().stream().noneMatch(key -> isOnlyTakenAlong(plan.rel(key.parent())));
     }
 
     /** Whether its rows come only with their children. Who may add such parents may name any. */
     private boolean isOnlyTakenAlong(Rel rel) {
         return takenAlong.concerns(rel.table.name())
-                && !rel.table.key().stream().allMatch(limit(rel).rights::writes);
+                && !rel.table.key().stream().allMatch(limit(rel).rights()::writes);
     }
 
     /** False for a parent that is only taken along, and has not come. A placeholder cannot be guessed. */
@@ -191,48 +250,88 @@ public final class LaptopRights {
                 || takenAlong.has(rel, columns, values, past);
     }
 
-    /** A laptop may always withdraw what it has said. The end of another's row would end all its copies. */
-    private boolean takesBack(Change change) {
+    /** The end of another's row would end all its copies. */
+    private boolean isOwnEnd(Change change) {
         Tau birth = change.body.birth();
-        return change.count < 0
-                || change.kind == State.UNDO
-                || (change.kind == State.END && (birth.isNone() || birth.origin() == laptop));
+        return change.kind == State.END && (birth.isNone() || birth.origin() == laptop);
     }
 
-    /** An insert and a delete write the key. */
-    private Map<Integer, Value> written(Change change, List<Value> key, Past past) {
-        Cell[] said = change.body.cells();
-        Map<Integer, Value> cells = new HashMap<>();
-        if (change.kind == State.ERASE && said.length > 0) {
-            return Map.of(said.length - 1, Value.NULL);
-        } else if (change.kind == State.ERASE || change.body.exists()) {
-            IntStream.range(0, key.size()).forEach(i -> cells.put(change.rel.key[i], key.get(i)));
-        }
-        for (int c = 0; c < said.length; c++) {
-            if (said[c] instanceof Cell cell && !cell.equals(Cell.GONE) && !isLeftOut(change.rel, c, cell)) {
-                cells.put(c, cell.value());
-            }
-        }
+    /** Whether it may be a delete or an undo of the holder's. Else it only answers what the campus has sent, or ends some corrections. */
+    private boolean withdraws(Change change) {
+        return SentChanges.isOfAnEdit(laptop, change.tau) && (change.kind != State.END || change.body.exists());
+    }
+
+    private Set<Integer> withdrawnColumns(Change change) {
+        return IntStream.range(0, withdraws(change) ? change.rel.width : 0)
+                .filter(c -> isOwnEnd(change) ? change.rel.keyPlace[c] >= 0 : isEmptied(change, c))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isEmptied(Change change, int column) {
+        return change.kind == State.CHANGE
+                && change.body.cell(column) instanceof Cell cell
+                && (cell.equals(Cell.GONE) || limit(change.rel).isLeftOut(column, cell));
+    }
+
+    /** Only a row that the laptop has entered can have left its rights without its being told. */
+    private boolean mayWithdraw(Change change, List<Value> key, Past past) {
+        Map<Integer, Value> cells = Maps.asMap(withdrawnColumns(change), _ -> Value.NULL);
+        Rel rel = change.rel;
+        return cells.isEmpty()
+                || past.rows(rel, rel.table.key(), key).stream().noneMatch(this::hasEntered)
+                || wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> writes(row, cells, past));
+    }
+
+    /** Each child supports its placeholder parent, which enters nothing. */
+    private static boolean isKnownPlaceholder(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
+        return change.body.exists()
+                && change.body.birth().equals(Binding.BIRTH)
+                && change.rel.table.key().containsAll(cells.keySet())
+                && past.versions(change.rel, change.rel.table.key(), key)
+                        .findAny()
+                        .isPresent();
+    }
+
+    private Map<Integer, Value> written(Change change, Past past) {
+        Map<Integer, Value> cells = spelled(change);
         cells.replaceAll(
                 (_, value) -> Unknown.canBeBound(value) ? past.last().binding.resolve(value) : value);
         return cells;
     }
 
-    private boolean isLeftOut(Rel rel, int column, Cell cell) {
-        return cell.isInsert()
-                && cell.next() == null
-                && cell.kind().compareTo(Cell.Kind.DEFAULT) <= 0
-                && (!cell.value().isReal() || limit(rel).defaults.containsEntry(column, cell.value()));
+    /** An insert and a delete write the key. */
+    private Map<Integer, Value> spelled(Change change) {
+        Cell[] said = change.body.cells();
+        Map<Integer, Value> cells = new HashMap<>();
+        if (change.kind == State.ERASE && said.length > 0) {
+            cells.put(said.length - 1, Value.NULL);
+            return cells;
+        } else if (change.kind == State.ERASE || (change.body.exists() && !isOwnEnd(change))) {
+            cells.putAll(keyCells(change.rel, plan.open(change.row)));
+        }
+        for (int c = 0; c < said.length; c++) {
+            if (said[c] instanceof Cell cell
+                    && !cell.equals(Cell.GONE)
+                    && !limit(change.rel).isLeftOut(c, cell)) {
+                cells.put(c, cell.value());
+            }
+        }
+        return cells;
+    }
+
+    private static Map<Integer, Value> keyCells(Rel rel, List<Value> key) {
+        return IntStream.range(0, key.size()).boxed().collect(Collectors.toMap(i -> rel.key[i], key::get));
     }
 
     /** A laptop also repeats the ids that it has been told. */
     private boolean allowsFill(Value id, Value value, Past past) {
         return past.answers(tables -> List.of(tables.binding.resolve(id))).anyMatch(value::equals)
                 || plan.owners.stream().allMatch(owner -> {
-                    Iterator<Image> versions =
-                            past.versions(owner, owner.table.key(), List.of(id)).iterator();
-                    return !versions.hasNext()
-                            || wasEver(versions, row -> allowsEdit(row, Map.of(owner.key[0], value), past));
+                    Function<Past, Stream<Image>> versions =
+                            then -> then.versions(owner, owner.table.key(), List.of(id));
+                    return versions.apply(past).findAny().isEmpty()
+                            || wasEver(versions, past, row -> allowsEdit(row, Map.of(owner.key[0], value), past));
                 });
     }
 
@@ -242,7 +341,7 @@ public final class LaptopRights {
 
     private boolean writes(Image row, Map<Integer, Value> cells, Past past) {
         return limit(row.rel())
-                        .rights
+                        .rights()
                         .writes(row.values(), cells.keySet().stream().mapToInt(c -> c))
                 && hasParents(row.rel(), row.values(), isOwn(row), past, Set.of());
     }
@@ -251,46 +350,54 @@ public final class LaptopRights {
     private boolean allowsResult(Rel rel, Value[] before, Map<Integer, Value> cells, Past past) {
         Value[] after = before.clone();
         cells.forEach((column, value) -> after[column] = value);
-        return limit(rel).rights.writes(after, cells.keySet().stream().mapToInt(c -> c))
+        return limit(rel).rights().writes(after, cells.keySet().stream().mapToInt(c -> c))
                 && hasParents(rel, after, true, past, Set.of())
-                && limit(rel).foreignKeys.stream()
+                && limit(rel).foreignKeys().stream()
                         .filter(key -> !Collections.disjoint(key.columns(), cells.keySet()))
                         .allMatch(key ->
                                 hasGot(plan.rel(key.parent()), key.parentColumns(), at(after, key.columns()), past))
-                && limit(rel).uniques.stream()
-                        .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
-                        .flatMap(unique -> past.rows(rel, unique, at(after, unique)).stream())
+                && rivalsByUnique(rel, after, cells, past)
                         .allMatch(rival -> mayMeet(rival, at(before, rel.table.key()), cells, past));
     }
 
-    /** The laptop has not named the rival's key, so a placeholder there does not show that it has got that row. */
+    private static Stream<Image> rivalsByUnique(Rel rel, Value[] row, Map<Integer, Value> cells, Past past) {
+        return rel.table.uniques().stream()
+                .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
+                .flatMap(unique -> past.rows(rel, unique, at(row, unique)).stream());
+    }
+
+    /**
+     * The laptop has not named the rival's key, so a placeholder there does not show that it has got that row. It can have had the
+     * rival only if the same transaction frees its value, as a new key or a swap does.
+     */
     private boolean mayMeet(Image rival, List<Value> ownKey, Map<Integer, Value> cells, Past past) {
         Rel rel = rival.rel();
         List<Value> key = rival.at(rel.key);
+        Past known = key.equals(ownKey) || past.isEditedAtTheEnd(rival) ? past : past.lastMoment();
         return (key.equals(ownKey) || !isOnlyTakenAlong(rel) || takenAlong.has(rel, rel.table.key(), key, past))
                 && wasEver(
-                        Stream.concat(Stream.of(rival), past.versions(rel, rel.table.key(), key))
-                                .iterator(),
-                        row -> writes(row, cells, past));
+                        then -> Stream.concat(Stream.of(rival), then.versions(rel, rel.table.key(), key)),
+                        known,
+                        row -> writes(row, cells, known));
     }
 
     /** A row that the laptop has entered may lack a parent, which then comes with it, or for which it is held. */
     private boolean hasParents(Rel rel, Value[] row, boolean mayLack, Past past, Set<List<Object>> below) {
         List<Object> self = List.of(rel.index, at(row, rel.table.key()));
         return below.contains(self)
-                || limit(rel).references.stream().allMatch(reference -> {
+                || limit(rel).references().stream().allMatch(reference -> {
                     Rel parent = plan.rel(reference.parent());
                     if (isWhole(parent, new HashSet<>())) {
                         return true;
                     }
-                    Iterator<Image> versions = past.versions(
-                                    parent, reference.parentColumns(), at(row, reference.columns()))
-                            .iterator();
-                    return !versions.hasNext()
+                    Function<Past, Stream<Image>> versions =
+                            then -> then.versions(parent, reference.parentColumns(), at(row, reference.columns()));
+                    return versions.apply(past).findAny().isEmpty()
                             ? mayLack
                             : wasEver(
                                     versions,
-                                    one -> limit(parent).rights.sees(one.values())
+                                    past,
+                                    one -> limit(parent).rights().sees(one.values())
                                             && hasParents(
                                                     parent,
                                                     one.values(),
@@ -301,23 +408,52 @@ public final class LaptopRights {
     }
 
     private boolean isWhole(Rel rel, Set<Rel> seen) {
-        return limit(rel).rights.seesByKey(List.of()) && !dependsOnParents(rel, seen);
+        return limit(rel).rights().seesByKey(List.of()) && !dependsOnParents(rel, seen);
     }
 
     private boolean dependsOnParents(Rel rel, Set<Rel> seen) {
-        return seen.add(rel) && !limit(rel).references.stream().allMatch(key -> isWhole(plan.rel(key.parent()), seen));
+        return seen.add(rel)
+                && !limit(rel).references().stream().allMatch(key -> isWhole(plan.rel(key.parent()), seen));
     }
 
-    /** Of the first of these rows, and its earlier versions. Another that had its key does not count, nor the laptop's own part of it. */
-    private boolean wasEver(Iterator<Image> versions, Predicate<Image> test) {
-        Image last = versions.next();
+    /**
+     * Of the first of these rows, and its earlier versions. Another that had its key does not count, nor the laptop's own part of it. The
+     * laptop is never told that a row which it has entered has left, so for such a row being in touch counts as being told.
+     */
+    private boolean wasEver(Function<Past, Stream<Image>> versions, Past past, Predicate<Image> test) {
+        Image last = versions.apply(past).findFirst().orElseThrow();
         Set<Tau> others = Sets.filter(births(last), birth -> birth.origin() != laptop);
-        // The laptop itself knows what it has heard, and so goes by the last.
         return test.test(last)
-                || Streams.stream(versions)
-                        .limit(plan.self == laptop ? 0 : Long.MAX_VALUE)
-                        .filter(row -> !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
-                        .anyMatch(test);
+                || (plan.self != laptop
+                        && Streams.mapWithIndex(
+                                        versions.apply(hasEntered(last) ? past.sinceContact() : past),
+                                        (row, age) -> Stream.concat(
+                                                Stream.of(row).filter(_ -> age > 0), byEarlierRanks(row, past)))
+                                .flatMap(rows -> rows)
+                                .filter(row ->
+                                        !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
+                                .anyMatch(test));
+    }
+
+    /** The past is read by today's ranks. By others, the laptop may have been sent a value that loses now. */
+    private Stream<Image> byEarlierRanks(Image row, Past past) {
+        return IntStream.range(0, past.mayBeUnheardOf(lastRanking) ? row.rel().width : 0)
+                .boxed()
+                .flatMap(column -> row.cells().get(column).stream()
+                        .skip(1)
+                        .filter(cell -> cell.kind() == Cell.Kind.ENTERED)
+                        .map(cell -> {
+                            Value[] values = row.values().clone();
+                            values[column] = cell.value();
+                            return new Image(row.rel(), row.parts(), row.witnesses(), row.cells(), values);
+                        }));
+    }
+
+    private boolean hasEntered(Image row) {
+        return row.witnesses().stream()
+                .map(Image.Witness::claim)
+                .anyMatch(support ->
+                        support.root().origin() == laptop && !support.birth().equals(Binding.BIRTH));
     }
 
     private boolean isOwn(Image row) {

@@ -10,11 +10,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,6 +25,7 @@ import org.crosswalk.core.delivery.Delivery;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Refusals;
 import org.crosswalk.core.laptops.SentChanges.Place;
+import org.crosswalk.core.laptops.Verdicts.Verdict;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
@@ -34,17 +35,19 @@ import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.model.network.Network;
-import org.crosswalk.model.network.Peer;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.model.value.Tau;
 
 /** Stands between a campus's limited laptops and its rows. It lets a transaction's changes through while all of them are allowed. */
 public final class LimitedLaptops implements Replay.Screen {
-    private record Laptop(Link link, LaptopRights rights) {}
+    private record Laptop(Link link, LaptopRights rights, Absences absences) {}
 
     private static final String EDITION = "edition of the limited laptops";
 
+    public final Verdicts verdicts;
+
     private final Plan plan;
+    private final Meta meta;
     private final Rows rows;
     private final Refusals refusals;
     private final SentChanges sent;
@@ -57,14 +60,16 @@ public final class LimitedLaptops implements Replay.Screen {
     /** The transactions that may have to be listed, or no longer. */
     private final Set<Tau> toList = new TreeSet<>();
 
-    public LimitedLaptops(Plan plan, Rows rows, Delivery delivery) {
+    public LimitedLaptops(Plan plan, Rows rows, Meta meta, Delivery delivery) {
+        this.meta = meta;
+        verdicts = new Verdicts(plan, rows.batch, meta);
         this.plan = plan;
         this.rows = rows;
         refusals = delivery.refusals;
         sent = new SentChanges(rows.batch);
         for (Link link : delivery.links) {
             if (LaptopRights.of(plan, link.peer) instanceof LaptopRights rights) {
-                open(new Laptop(link, rights));
+                open(new Laptop(link, rights, new Absences(rows.batch, link.peer)));
             } else if (link.isClosed) {
                 sent.forget(link.peer);
             }
@@ -81,19 +86,22 @@ public final class LimitedLaptops implements Replay.Screen {
         byFeed.put(laptop.link.eventFeed(), laptop);
         refusals.keepTelling(laptop.link);
         sent.forbidden(peer).stream().filter(Place::isEdit).forEach(place -> refused.add(place.at()));
-        Tau judged = rows.batch.tau(EDITION);
-        if (plan.network.editions().stream()
-                .anyMatch(edition -> edition.since().isAtLeast(judged)
-                        && !grounds(edition, laptop).equals(grounds(plan.network, laptop)))) {
-            sent.of(peer).forEach(this::judgeAgain);
+        if (laptop.absences.isEmpty()) {
+            keepVerdictsOfFormatEleven(laptop);
+        }
+        laptop.absences.note(false, meta.clock);
+        if (!rows.batch.tau(EDITION).equals(plan.network.since())) {
+            sent.forbidden(peer).forEach(this::judgeAgain);
         }
     }
 
-    private List<Object> grounds(Network edition, Laptop laptop) {
-        return List.of(
-                Optional.ofNullable(LaptopRights.may(edition, laptop.link.name())),
-                Optional.ofNullable(edition.peers().get(plan.peerName(plan.self)))
-                        .map(Peer::tables));
+    /** That format has logged none, and has kept no absences. */
+    private void keepVerdictsOfFormatEleven(Laptop laptop) {
+        for (Place place : Iterables.filter(sent.of(laptop.link.peer), each -> !sent.isForbidden(each))) {
+            Set<Long> accepted =
+                    changesAt(place).stream().map(LaptopChange::hash).collect(Collectors.toSet());
+            verdicts.put(place, new Verdict(Tau.NEVER.clock(), 0, accepted));
+        }
     }
 
     /** Whether an edition may have changed a verdict, so that something is to be applied although nothing has arrived. */
@@ -146,6 +154,12 @@ public final class LimitedLaptops implements Replay.Screen {
         }
         Map<Place, List<Change>> before = new LinkedHashMap<>();
         places.forEach((place, fresh) -> before.put(place, judge(place, fresh)));
+        if (sent.firstForbidden(txn).isPresent()) {
+            // A row may have been judged before another of its transaction had come, which frees its UNIQUE value.
+            Set<Place> early = new LinkedHashSet<>();
+            places.keySet().forEach(place -> sent.forEachReader(place.topic(), txn.previous(), early::add));
+            early.forEach(place -> before.putIfAbsent(place, judge(place, List.of())));
+        }
         boolean isAllowed = sent.firstForbidden(txn).isEmpty();
         boolean turns = isAllowed ? refused.remove(txn) : refused.add(txn);
         if (turns) {
@@ -193,7 +207,7 @@ public final class LimitedLaptops implements Replay.Screen {
     private List<Change> changesAt(Place place) {
         int feed = requireNonNull(byPeer.get(place.laptop())).link.eventFeed();
         return sent.at(place).stream()
-                .map(change -> change.at(rows.get(place.row()).rel, feed, change.edit))
+                .map(change -> change.at(change.landing(plan), feed, change.edit))
                 .toList();
     }
 
@@ -210,18 +224,58 @@ public final class LimitedLaptops implements Replay.Screen {
                         .forEach(toList::add);
             }
         }
-        Past past = new Past(plan, rows, place.at());
-        LaptopRights rights = requireNonNull(byPeer.get(place.laptop())).rights;
+        Laptop laptop = requireNonNull(byPeer.get(place.laptop()));
+        LaptopRights rights = laptop.rights;
+        Past past = new Past(plan, rows, place.at()).since(rights.firstClock());
         Set<Tau> needed = now.stream()
                 .flatMap(change ->
                         madeFrom(change, refused.contains(change.body.root()) && rights.findsItsRow(change, past)))
                 .filter(txn -> txn.origin() == place.laptop() && txn.isBefore(place.at()))
                 .collect(Collectors.toSet());
         needed.forEach(txn -> past.topics.add(txn.hash()));
-        boolean isAllowed =
-                Collections.disjoint(refused, needed) && now.stream().allMatch(change -> rights.allows(change, past));
+        boolean isAllowed = Collections.disjoint(refused, needed) && allows(laptop, place, now, past);
         sent.noteVerdict(place, !isAllowed, past.topics);
         return before;
+    }
+
+    /**
+     * What has been accepted is not judged again, unless an earlier row turns up that it would have met: then the order of arrival must
+     * not matter. After a new edition it is not even then, since that may have made the past another.
+     */
+    private boolean allows(Laptop laptop, Place place, List<Change> changes, Past past) {
+        List<Change> doubtful = changes.stream()
+                .filter(change -> !laptop.rights.alwaysAllows(change))
+                .toList();
+        if (doubtful.isEmpty()) {
+            return true;
+        }
+        long edition = plan.network.since().clock();
+        Verdict old = verdicts.of(place) instanceof Verdict known
+                ? known
+                : new Verdict(edition, laptop.absences.contactBefore(place.at()), Set.of());
+        Set<Long> accepted = new HashSet<>(old.accepted());
+        boolean isAllowed = true;
+        for (Change change : doubtful) {
+            long hash = LaptopChange.hash(change);
+            List<List<Long>> met = laptop.rights
+                    .birthsMet(change, past)
+                    .map(births -> births.stream().map(Tau::hash).toList())
+                    .toList();
+            if (old.accepted().contains(hash)
+                    && (old.edition() != edition
+                            || met.stream().noneMatch(births -> Collections.disjoint(old.accepted(), births)))) {
+                continue;
+            }
+            if (laptop.rights.allows(change, past.withContactAt(old.contact()))) {
+                accepted.add(hash);
+                met.forEach(accepted::addAll);
+            } else {
+                accepted.remove(hash);
+                isAllowed = false;
+            }
+        }
+        verdicts.put(place, new Verdict(old.accepted().isEmpty() ? edition : old.edition(), old.contact(), accepted));
+        return isAllowed;
     }
 
     /** The transactions whose values a change carries, and the one that has inserted their row. One that gives a row another key enters all of it anew. */
@@ -275,6 +329,7 @@ public final class LimitedLaptops implements Replay.Screen {
 
     /** Brings the list of refusals up to date. It has a transaction until the laptop has undone or replaced all of it. */
     public void list() {
+        byPeer.values().forEach(laptop -> laptop.absences.note(laptop.link.isGreeted(), meta.clock));
         for (Tau txn : toList) {
             refusals.remove(txn);
             sent.firstForbidden(txn)
@@ -298,7 +353,8 @@ public final class LimitedLaptops implements Replay.Screen {
         if (later.stream().anyMatch(other -> other.kind != State.CHANGE)) {
             return true;
         }
-        return !change.body.exists()
+        boolean isClearing = change.kind == State.ERASE && change.body.cells().length > 0;
+        return (isClearing || !change.body.exists())
                 && !later.isEmpty()
                 && IntStream.range(0, change.body.cells().length)
                         .allMatch(c -> change.body.cell(c) == null

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.laptops.SentChanges.Place;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -16,6 +17,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.store.Encoder;
@@ -25,16 +27,67 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's rows at each moment before some tau. It notes what is read, as <i>topics</i>: hashes of items, index entries and transactions. */
 final class Past {
-    final Set<Long> topics = new HashSet<>();
+    final Set<Long> topics;
 
     private final Plan plan;
     private final Rows rows;
+    /** The first moment is the one of this clock. */
+    private final long start;
+
+    private final long contact;
     private final Tau end;
 
     Past(Plan plan, Rows rows, Tau end) {
+        this(plan, rows, 0, 0, end, new HashSet<>());
+    }
+
+    private Past(Plan plan, Rows rows, long start, long contact, Tau end, Set<Long> topics) {
         this.plan = plan;
         this.rows = rows;
+        this.start = start;
+        this.contact = contact;
         this.end = end;
+        this.topics = topics;
+    }
+
+    Past since(long clock) {
+        return new Past(plan, rows, Math.max(start, clock), contact, end, topics);
+    }
+
+    /** See {@link Absences#contactBefore}. */
+    Past withContactAt(long clock) {
+        return new Past(plan, rows, start, clock, end, topics);
+    }
+
+    Past sinceContact() {
+        return since(contact);
+    }
+
+    Past fromTheStart() {
+        return new Past(plan, rows, 0, contact, end, topics);
+    }
+
+    /** Whether the laptop had been out of touch since before this clock, and that counts. */
+    boolean mayBeUnheardOf(long clock) {
+        return start < end.clock() && contact <= clock;
+    }
+
+    /** Whether the transaction at its end changes this row too. */
+    boolean isEditedAtTheEnd(Image row) {
+        SentChanges sent = new SentChanges(rows.batch);
+        List<Place> places = row.parts().stream()
+                .map(part -> new Place(end.origin(), end, rows.get(row.rel(), part.key()).id))
+                .toList();
+        places.forEach(place -> topics.add(place.topic()));
+        return places.stream().anyMatch(place -> !sent.at(place).isEmpty());
+    }
+
+    Past lastMoment() {
+        return since(end.clock());
+    }
+
+    State lastState(Rel rel, List<Value> key) {
+        return new Moment(end.previous()).state(rel, key);
     }
 
     static long topic(Access access, List<Value> values) {
@@ -59,7 +112,7 @@ final class Past {
 
     /** The same moments, with no topics yet. */
     Past apart() {
-        return new Past(plan, rows, end);
+        return new Past(plan, rows, start, contact, end, new HashSet<>());
     }
 
     /** The keys of at least the items that have ever had these values. They are read as they are asked for. */
@@ -97,6 +150,19 @@ final class Past {
         return new Tables(plan, new Moment(end.previous()));
     }
 
+    /** The last moment, if this change alone had come. */
+    Tables after(Change change) {
+        List<Value> changed = plan.open(change.row);
+        long source = (long) change.feed << Integer.SIZE | Integer.toUnsignedLong(change.source);
+        State next = lastState(change.rel, changed).next(change.rel, change.tau, source, change.kind, change.body);
+        return new Tables(plan, new Moment(end.previous()) {
+            @Override
+            public State state(Rel rel, List<Value> key) {
+                return rel.index == change.rel.index && key.equals(changed) ? next : super.state(rel, key);
+            }
+        });
+    }
+
     private static List<Image> find(Tables tables, Rel rel, List<Integer> columns, List<Value> values) {
         Access access = rel.access(columns);
         if (values.contains(Value.NULL)) {
@@ -113,7 +179,7 @@ final class Past {
                 .toList();
     }
 
-    private final class Moment implements World {
+    private class Moment implements World {
         private final Tau tau;
         private Tau lastWriter = Tau.NONE;
 
@@ -123,7 +189,7 @@ final class Past {
 
         @Nullable
         Moment earlier() {
-            return lastWriter.isNone() ? null : before(lastWriter);
+            return lastWriter.clock() <= start ? null : before(lastWriter);
         }
 
         private State seen(Row row) {

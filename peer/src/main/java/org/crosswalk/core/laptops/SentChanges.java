@@ -24,8 +24,11 @@ final class SentChanges {
     record Place(int laptop, Tau at, Key row) {
         /** What follows the first hop may follow from the verdict, and so must have no say in it. */
         static Place of(int laptop, Tau tau, Key row) {
-            return new Place(
-                    laptop, tau.origin() == laptop && tau.round() <= Tau.ROUNDS_OF_A_HOP ? tau.txn() : tau, row);
+            return new Place(laptop, isOfAnEdit(laptop, tau) ? tau.txn() : tau, row);
+        }
+
+        long topic() {
+            return at.hash() + row.hash();
         }
 
         boolean isEdit() {
@@ -45,6 +48,10 @@ final class SentChanges {
     SentChanges(Batch batch) {
         this.batch = batch;
         latest = batch.tau(LATEST);
+    }
+
+    static boolean isOfAnEdit(int laptop, Tau tau) {
+        return tau.origin() == laptop && tau.round() <= Tau.ROUNDS_OF_A_HOP;
     }
 
     /** No verdict has read anything from this tau on. */

@@ -3,8 +3,9 @@
  * holder's hands.
  *
  * <ul>
- *   <li>A verdict depends only on what the laptop has sent, its rights, and the campus's rows before the transaction's stamp. It is reached again
- *       when one of those changes, so neither the order of arrival nor a lost disk matters.
+ *   <li>A change is judged by the campus's rows before its stamp, as far as the laptop can have been sent them.
+ *   <li>An accepted change is logged as such. No edition, no lost disk and no late edit refuses it. Only an earlier row that it would have
+ *       met can, if that arrives late.
  *   <li>No row has an event of a refused transaction, so no mapping reads one.
  *   <li>More rights never refuse more.
  * </ul>

@@ -99,6 +99,16 @@ public final class Change {
         return isAdopted && row.isEmpty();
     }
 
+    /** For the log alone: what a campus has decided of a limited laptop's change. */
+    public static Change verdict(Plan plan, List<Value> record) {
+        return own(plan.keyedEdits, record, Tau.NONE, State.END, Claim.NOTHING, 0)
+                .adopted();
+    }
+
+    public boolean isVerdict() {
+        return isAdopted && feed == 0 && !row.isEmpty();
+    }
+
     /** This peer says for itself, and logs, a correction that an event had brought. */
     public static Change kept(Row row, Tau tau, Tau txn, Claim correction, int count) {
         return new Change(0, List.of(), row.key, tau, correction.hashCode() | 1, State.START, correction, -count)

@@ -98,6 +98,7 @@ final class LaptopMappings {
         Set<Integer> columns = new TreeSet<>(goesByRights ? table.key() : allColumns(table));
         table.foreignKeys().forEach(key -> columns.addAll(key.columns()));
         campus.tables().values().stream()
+                .filter(child -> !grants(child).isEmpty() || isAboveAGrant(child))
                 .flatMap(child -> child.foreignKeys().stream())
                 .filter(key -> key.parent().equals(table.name()))
                 .forEach(key -> columns.addAll(key.parentColumns()));

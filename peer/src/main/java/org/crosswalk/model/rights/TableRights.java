@@ -129,6 +129,13 @@ public final class TableRights {
                         rights.stream().anyMatch(right -> right.isUnconditional() && isWriting(right, column)));
     }
 
+    /** Whether what she may write in a row with this key stays hers whatever its other cells become. */
+    public boolean writesByKey(List<Value> key) {
+        TableRights writing =
+                new TableRights(table, rights.stream().filter(Right::writes).toList());
+        return writing.rights.stream().allMatch(this::isOfKey) && writing.seesByKey(key);
+    }
+
     public boolean writesAny() {
         return rights.stream().anyMatch(Right::writes);
     }

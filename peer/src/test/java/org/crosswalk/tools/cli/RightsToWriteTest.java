@@ -81,6 +81,46 @@ class RightsToWriteTest extends WithClerks {
     }
 
     @Test
+    void anExpectEntersNoRow() throws Exception {
+        registry.commit("south", "INSERT INTO exam VALUES (2, 'A1', 'secret', 3), (3, 'L101', 'secret', 4)");
+        Clerk ada = clerk("ada", GRADES);
+        String absent = "{'op': 'expect', 'table': 'exam', 'key': {%s}, 'row': null, 'or_merge': true}";
+        String visitor = "'student': 3, 'course': 'L101'";
+        assertThat(ada.edit(absent.formatted("'student': 2, 'course': 'A1'"), REGRADE))
+                .startsWith("200");
+        assertThat(ada.edit(absent.formatted(visitor), update("exam", visitor, "'grade': 9")))
+                .startsWith(FORBIDDEN);
+        registry.commit("south", "DELETE FROM exam");
+        assertThat(registry.rows("north", "SELECT count(*) FROM exam")).containsExactly("3");
+    }
+
+    @Test
+    void anUndoIsJudgedInTheRowThatItsCorrectionHasFollowed() throws Exception {
+        registry.commit("south", "INSERT INTO exam VALUES (3, 'L101', 'secret', 9)");
+        Clerk ada = clerk("ada", GRADES);
+        String undo = undo(ada.edit(update("exam", "'student': 3, 'course': 'L101'", "'grade': 4")), "");
+        registry.commit("south", "UPDATE exam SET course = 'M2'");
+        assertThat(ada.edit(undo)).startsWith(FORBIDDEN);
+        assertThat(registry.rows("north", "SELECT grade FROM exam WHERE course = 'M2'"))
+                .containsExactly("4");
+    }
+
+    @Test
+    void halfAnUndoOfANewKeyDeletesNothing() throws Exception {
+        Clerk ada = clerk("ada", "write exam(student, course, grade) where course = 'L101'");
+        String move = ada.edit(update("exam", HERS, "'student': 3"));
+        ada.edit(undo(move, ", 'table': 'exam', 'key': {'student': 3, 'course': 'L101'}"));
+        assertThat(registry.rows("north", "SELECT grade FROM exam WHERE remark = 'secret r'"))
+                .containsExactly("7");
+    }
+
+    private static String undo(String answer, String row) {
+        assertThat(answer).startsWith("200");
+        return "{'op': 'undo', 'transaction': '%s'%s}"
+                .formatted(answer.replaceAll(".*'transaction':'([^']*)'.*", "$1"), row);
+    }
+
+    @Test
     void refusalsTellNothingOfWhatIsHidden() throws Exception {
         Clerk ada = clerk("ada", GRADES, "write student(name) where faculty = 'Law'");
         assertThat(ada.edit(update("student", "'id': 3", "'name': 'x'")))

@@ -1,0 +1,85 @@
+package org.crosswalk.lab.editions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.crosswalk.model.api.Outcome;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** That a row has once met a laptop's rights does not let a laptop with unaltered files change it. */
+class RowsThatHaveLeftTest {
+    private static final String EXAMS = "write exam where course = 'L1'";
+    private static final Map<String, String> LAW = Map.of("student", "faculty = 'Law'");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "put student ada Law Al",
+                "put student dee Law Di c1",
+                "put exam 1 bo L1 A",
+                "set student bo id ada"
+            })
+    void notByTakingItsKeyOrItsCard(String edit) {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("north", "set student ada faculty Art", "put student bo Law Bo");
+        assertThatItIsRefused(net, edit);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read exam", "read student"})
+    void notByAnUndo(String other) {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, other);
+        String regrade = net.edit("pad", "set exam 1 grade F");
+        net.edit("north", "set exam 1 course A1");
+        assertThat(net.submit("pad", "undo " + regrade))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.code()).isEqualTo("forbidden"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"set exam 3 grade A", "set exam 3 grade NULL", "delete exam 3", "set exam 3 id 4", "undo "})
+    void notIfItHasEnteredThatRow(String edit) {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1");
+        String grading = net.edit("pad", "set exam 3 grade F");
+        net.edit("north", "set exam 3 course A1");
+        String refused = assertThatItIsRefused(net, edit.replace("undo ", "undo " + grading));
+        net.edit("pad", edit.startsWith("undo") ? "set exam 3 grade F" : "undo " + refused);
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.rows("south", "exam")).endsWith("3 ada A1 F");
+    }
+
+    @Test
+    void unlessItHasBeenOutOfTouchSince() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.cluster.host("pad").setOffline(true);
+        net.cluster.runUntilQuiet();
+        net.edit("north", "set exam 3 course A1");
+        net.edit("pad", "set exam 3 grade A");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+        assertThat(net.rows("south", "exam")).endsWith("3 ada A1 A");
+        assertThatItIsRefused(net, "set exam 3 grade B");
+    }
+
+    @Test
+    void aNullInPlaceOfADefaultNeedsTheRightToItsColumn() {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write student(id, faculty, name)");
+        net.edit("pad", "put student bo Law Bo NULL");
+        assertThatItIsRefused(net, "put student dee Law Di NULL NULL");
+    }
+
+    private static String assertThatItIsRefused(LimitedLaptop net, String edit) {
+        List<String> before = net.all("north");
+        String refused = net.edit("pad", edit);
+        assertThat(net.refused()).containsExactly(refused);
+        net.loseDisk("north");
+        assertThat(net.refused()).containsExactly(refused);
+        assertThat(net.all("north")).isEqualTo(before).isEqualTo(net.all("south"));
+        return refused;
+    }
+}

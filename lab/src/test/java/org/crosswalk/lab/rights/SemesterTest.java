@@ -1,0 +1,19 @@
+package org.crosswalk.lab.rights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SemesterTest {
+    static LongStream seeds() {
+        return LongStream.range(0, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void rightsHold(long seed) {
+        assertThat(new Semester(seed).play()).isGreaterThan(5);
+    }
+}

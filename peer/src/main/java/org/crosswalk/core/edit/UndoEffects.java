@@ -1,0 +1,103 @@
+package org.crosswalk.core.edit;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** What an undo does to rows, for the check of rights. Its events do not say that, so this is made before they are applied, and asked after. */
+public final class UndoEffects {
+    /** One row before and after. With neither, it has left this peer, and the undo reaches it elsewhere. */
+    public record Turn(
+            Rel rel,
+            List<Value> key,
+            @Nullable Image before,
+            @Nullable Image after) {}
+
+    /** One edit of the undone transaction. A new key has two events. */
+    private record Undone(Rel rel, int edit) {}
+
+    private final Plan plan;
+    private final World world;
+    private final Map<Undone, Set<List<Value>>> keys = new LinkedHashMap<>();
+    private final Map<Undone, Map<List<Value>, Image>> before = new LinkedHashMap<>();
+    private final Set<Undone> reachNoRow = new LinkedHashSet<>();
+
+    public UndoEffects(Plan plan, World world, List<Change> changes) {
+        this.plan = plan;
+        this.world = world;
+        Tables tables = new Tables(plan, world);
+        for (Change change : changes) {
+            for (Rel rel : change.kind != State.UNDO
+                    ? List.<Rel>of()
+                    : change.rel.isBindings() ? plan.owners : List.of(change.rel)) {
+                Undone edit = new Undone(rel, change.edit);
+                Set<List<Value>> reached = keys.computeIfAbsent(edit, _ -> new LinkedHashSet<>());
+                reached.add(change.row);
+                addLaterKeys(tables, rel, change.row, reached);
+                if (change.rel.isBindings() || !tables.orphans(rel, change.row).isEmpty()) {
+                    reachNoRow.add(edit);
+                }
+            }
+        }
+        keys.forEach((edit, reached) -> before.put(edit, rows(tables, edit.rel, reached)));
+    }
+
+    /** A correction follows its row to the keys that its origin gives it. */
+    private void addLaterKeys(Tables tables, Rel rel, List<Value> key, Set<List<Value>> reached) {
+        for (Life life : world.state(rel, key).lives(rel)) {
+            for (List<Value> other : world.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth())))) {
+                if (tables.row(rel, other) instanceof Image heir
+                        && heir.parts().stream().anyMatch(part -> part.key().equals(key))) {
+                    reached.add(other);
+                }
+            }
+        }
+    }
+
+    private static Map<List<Value>, Image> rows(Tables tables, Rel rel, Set<List<Value>> keys) {
+        Map<List<Value>, Image> rows = new LinkedHashMap<>();
+        for (List<Value> key : keys) {
+            if (tables.row(rel, key) instanceof Image row) {
+                rows.put(row.at(rel.key), row);
+            }
+        }
+        return rows;
+    }
+
+    public List<Turn> turns() {
+        Tables tables = new Tables(plan, world);
+        List<Turn> turns = new ArrayList<>();
+        keys.forEach((edit, reached) -> {
+            Map<List<Value>, Image> had = before.getOrDefault(edit, Map.of());
+            Map<List<Value>, Image> has = rows(tables, edit.rel, reached);
+            List<Value> named = reached.iterator().next();
+            if (had.size() == 1 && has.size() == 1) {
+                turns.add(new Turn(
+                        edit.rel,
+                        named,
+                        had.values().iterator().next(),
+                        has.values().iterator().next()));
+            } else if (had.isEmpty() && has.isEmpty() && !reachNoRow.contains(edit)) {
+                turns.add(new Turn(edit.rel, named, null, null));
+            } else {
+                Sets.union(had.keySet(), has.keySet())
+                        .forEach(key -> turns.add(new Turn(edit.rel, key, had.get(key), has.get(key))));
+            }
+        });
+        return turns;
+    }
+}

@@ -1,0 +1,61 @@
+package org.crosswalk.core.laptops;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosswalk.core.delivery.Refusals;
+import org.crosswalk.core.edit.UndoEffects;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one own transaction to this peer's rights, if it is a limited laptop. Only the laptop knows what it has been told. */
+public final class OwnEdits {
+    private final @Nullable LaptopRights rights;
+    private final Past past;
+    private final List<Change> changes;
+    private final UndoEffects undone;
+
+    public OwnEdits(Plan plan, Rows rows, Refusals refusals, Tau stamp, List<Change> changes) {
+        this.changes = changes.stream().anyMatch(change -> change.kind == State.UNDO) ? List.of() : changes;
+        rights = LaptopRights.of(plan, plan.self);
+        past = new Past(plan, rows, stamp);
+        // What the campus has refused has changed nothing there, so it can always be undone.
+        boolean isFree = rights == null
+                || changes.stream().anyMatch(change -> change.kind == State.UNDO && refusals.has(change.body.latest()));
+        undone = new UndoEffects(plan, rows.present(), isFree ? List.of() : changes);
+    }
+
+    /** Before it is applied. Null if nothing speaks against it. */
+    public Outcome.@Nullable Refused checkBefore() {
+        return rights instanceof LaptopRights own
+                ? refusal(changes.stream()
+                        .filter(change -> !own.alwaysAllows(change) && !own.allows(change, past.apart()))
+                        .map(change -> change.rel))
+                : null;
+    }
+
+    /** What an undo does is known only once it is applied. */
+    public Outcome.@Nullable Refused checkAfter() {
+        return rights instanceof LaptopRights own
+                ? refusal(undone.turns().stream()
+                        .filter(turn -> !own.allowsTurn(turn, past.apart()))
+                        .map(UndoEffects.Turn::rel))
+                : null;
+    }
+
+    private static Outcome.@Nullable Refused refusal(Stream<Rel> tables) {
+        return tables.findFirst()
+                .map(rel -> new Outcome.Refused(
+                        ForbiddenException.CODE,
+                        rel.isBindings()
+                                ? "this laptop may not fill in that id"
+                                : "this laptop may not make this change in " + rel.table.title()))
+                .orElse(null);
+    }
+}
