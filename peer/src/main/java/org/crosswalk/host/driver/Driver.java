@@ -3,6 +3,7 @@ package org.crosswalk.host.driver;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -106,7 +107,9 @@ final class Driver implements Receiver {
     }
 
     CompletableFuture<Outcome> submit(@Nullable String id, List<Edit> edits) {
-        return requests.openCommit(edits.size(), request -> add(() -> engine.submit(request, id, edits), 0));
+        int counted = Iterables.size(
+                Iterables.filter(edits, edit -> edit instanceof Edit.OfRow || edit instanceof Edit.Expect));
+        return requests.openCommit(counted, request -> add(() -> engine.submit(request, id, edits), 0));
     }
 
     /** Tells the engine something before its next turn. */

@@ -56,17 +56,18 @@ public final class Api {
 
     private List<ApiRoute> routes(Network network, String name, Keeper keeper) {
         Peer peer = network.peer(name);
-        StateEndpoints state = new StateEndpoints(peer, keeper);
+        Searches searches = new Searches(name, keeper);
+        StateEndpoints state = new StateEndpoints(peer, keeper, searches);
         AttachmentEndpoint attachment = new AttachmentEndpoint(keeper.data().path());
-        InquiryEndpoints inquiry = new InquiryEndpoints(network, name, keeper);
-        HistoryEndpoint history = new HistoryEndpoint(peer, inquiry);
+        InquiryEndpoints inquiry = new InquiryEndpoints(network, name, searches);
+        HistoryEndpoint history = new HistoryEndpoint(peer, searches);
         PeopleRoutes people = new PeopleRoutes(network, name, keyring);
         return List.of(
                 people.route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
                 people.route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
                 people.route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(peer, keeper))),
                 people.route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
-                people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, inquiry))),
+                people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper, searches))),
                 people.route("GET", "/v1/held", READ, state.whenReady(state::held)),
                 people.route("GET", "/v1/history", READ, state.whenReady(history)),
                 people.route("POST", "/v1/history", READ, state.whenReady(request -> history.answer(request.asForm()))),

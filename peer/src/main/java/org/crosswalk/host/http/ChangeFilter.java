@@ -1,11 +1,13 @@
 package org.crosswalk.host.http;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.core.store.Encoder;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.host.sql.syntax.SqlText;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the changes of one stream. A person is told that a row has gone only if it was there for her. A step does not say what a row was
- * before, so where its key does not tell, this keeps the keys of the rows that she sees.
+ * before, so where its key does not tell, this keeps hashes of the keys of the rows that she sees.
  */
 final class ChangeFilter {
     /** For one table. It is twice what a stream may start with. */
@@ -27,9 +29,11 @@ final class ChangeFilter {
     private final Set<String> tables;
     private final @Nullable Rights rights;
     private final boolean tellsBirths;
-    private final Map<String, Set<List<Value>>> seenKeys = new HashMap<>();
+    private final Map<String, Set<Long>> seenKeys = new HashMap<>();
+    private final StreamBudget.@Nullable Share share;
 
-    ChangeFilter(Set<String> tables, @Nullable Rights rights, boolean tellsBirths) {
+    ChangeFilter(Set<String> tables, @Nullable Rights rights, boolean tellsBirths, StreamBudget budget) {
+        share = rights == null ? null : budget.new Share(rights.user());
         this.tables = tables;
         this.tellsBirths = tellsBirths;
         this.rights = rights;
@@ -62,7 +66,32 @@ final class ChangeFilter {
     }
 
     boolean isOverfull() {
-        return seenKeys.values().stream().anyMatch(keys -> keys.size() > MOST_KEYS);
+        return seenKeys.values().stream().anyMatch(keys -> keys.size() > MOST_KEYS)
+                || (share != null
+                        && !share.resize(
+                                seenKeys.values().stream().mapToLong(Set::size).sum()));
+    }
+
+    void requireRoom() {
+        if (isOverfull()) {
+            throw new ApiError(
+                    503,
+                    "overloaded",
+                    "there is no room for another stream of this size; close one of yours, or try again later");
+        }
+    }
+
+    /** Its stream has ended, or will not begin. */
+    void close() {
+        if (share != null) {
+            share.close();
+        }
+    }
+
+    private static long hash(List<Value> key) {
+        return Hashing.sipHash24()
+                .hashBytes(new Encoder().values(key).toBytes())
+                .asLong();
     }
 
     boolean wants(Step.Change change) {
@@ -71,8 +100,8 @@ final class ChangeFilter {
             return isAsked;
         }
         TableRights ofTable = rights.of(change.table());
-        Set<List<Value>> seen = seenKeys.get(change.table().name());
-        return seen == null ? ofTable.seesByKey(change.key()) : seen.contains(change.key()) || shows(change);
+        Set<Long> seen = seenKeys.get(change.table().name());
+        return seen == null ? ofTable.seesByKey(change.key()) : seen.contains(hash(change.key())) || shows(change);
     }
 
     /** A wanted change as it is sent. It is called once for each, in their order. */
@@ -95,21 +124,21 @@ final class ChangeFilter {
     }
 
     void noteSeen(Step.Change change, boolean isSeen) {
-        Set<List<Value>> seen = seenKeys.get(change.table().name());
+        Set<Long> seen = seenKeys.get(change.table().name());
         if (seen != null && isSeen) {
-            seen.add(change.key());
+            seen.add(hash(change.key()));
         } else if (seen != null) {
-            seen.remove(change.key());
+            seen.remove(hash(change.key()));
         }
     }
 
-    private record Keys(Set<List<Value>> found) implements Results {
+    private record Keys(Set<Long> found) implements Results {
         @Override
         public void begin(List<String> columns) {}
 
         @Override
         public void row(List<Value> row) {
-            found.add(row);
+            found.add(hash(row));
         }
 
         @Override

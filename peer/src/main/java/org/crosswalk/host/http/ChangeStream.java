@@ -70,7 +70,7 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
     }
 
     /** The stream of the steps after this one. */
-    static Reply reply(Request request, Instance instance, long after, ChangeFilter filter) {
+    static Reply.Stream reply(Request request, Instance instance, long after, ChangeFilter filter) {
         // The HTML standard has an EventSource fetch in the cache mode "no-store", which adds the pragma.
         boolean isEventSource = request.headers().containsValue(HttpHeaderNames.ACCEPT, TYPE, true)
                 && request.headers().containsValue(HttpHeaderNames.PRAGMA, HttpHeaderValues.NO_CACHE, true);

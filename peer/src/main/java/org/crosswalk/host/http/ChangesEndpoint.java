@@ -15,11 +15,17 @@ import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
 
 /** {@code GET /v1/changes}: decides where a client's stream starts. */
-record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) implements ApiRoute.Endpoint {
+record ChangesEndpoint(Peer peer, Keeper keeper, Searches searches, Workers keyReader, StreamBudget budget)
+        implements ApiRoute.Endpoint {
     private static final Pattern EVENT_ID = Pattern.compile("[0-9a-f]{1,16}-([0-9]{1,18})");
 
-    ChangesEndpoint(Peer peer, InquiryEndpoints inquiry) {
-        this(peer, inquiry, new Workers("stream-keys", 1));
+    ChangesEndpoint(Peer peer, Keeper keeper, Searches searches) {
+        this(
+                peer,
+                keeper,
+                searches,
+                new Workers("stream-keys", 1),
+                new StreamBudget(Runtime.getRuntime().maxMemory() / 8));
     }
 
     @Override
@@ -31,7 +37,6 @@ record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) i
                 : Stream.of(names.split(",", -1))
                         .map(name -> request.readableTable(peer, name).name())
                         .collect(Collectors.toSet());
-        Keeper keeper = inquiry.keeper();
         Instance instance = Readiness.instance(keeper);
         UnavailableException failure = keeper.failure();
         if (failure != null) {
@@ -44,11 +49,27 @@ record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) i
                             Map.of("Last-Event-ID", ChangeStream.eventId(instance, last)),
                             Reply.Stream::end));
         }
-        ChangeFilter filter = new ChangeFilter(tables, request.rights(), "true".equals(request.parameter("births")));
+        ChangeFilter filter = new ChangeFilter(tables, request.rights(), "true".equals(request.parameter("births")), budget);
+        return CompletableFuture.completedFuture(filter)
+                .thenAccept(ChangeFilter::requireRoom)
+                .thenCompose(_ -> start(request, instance, filter))
+                .<Reply>thenApply(after -> {
+                    filter.requireRoom();
+                    return ChangeStream.reply(request, instance, after, filter).whenClosed(filter::close);
+                })
+                .whenComplete((_, problem) -> {
+                    if (problem != null) {
+                        filter.close();
+                    }
+                });
+    }
+
+    /** The step after which the stream begins, once its filter is ready for that. */
+    private CompletableFuture<Long> start(Request request, Instance instance, ChangeFilter filter) {
         String lastId = request.headers().get("Last-Event-ID", "");
         if (lastId.isEmpty()) {
             long now = instance.steps().last();
-            return prepare(filter, instance).thenApply(_ -> ChangeStream.reply(request, instance, now, filter));
+            return prepare(filter, instance).thenApply(_ -> now);
         }
         Matcher id = EVENT_ID.matcher(lastId);
         long after = id.matches() ? Long.parseLong(id.group(1)) : -1;
@@ -59,9 +80,14 @@ record ChangesEndpoint(Peer peer, InquiryEndpoints inquiry, Workers keyReader) i
                 .thenCompose(_ -> instance.read(engine -> after == engine.lastStep()
                         || (after < engine.lastStep() && engine.steps(after, 1).isPresent())))
                 .thenCompose(kept -> kept && filter.needsKeys()
-                        ? inquiry.search(engine -> new EarlierKeys(engine, filter, after))
+                        ? searches.run(request, engine -> new EarlierKeys(engine, peer.name(), filter, after))
                         : CompletableFuture.completedFuture(kept))
-                .thenApply(kept -> kept ? ChangeStream.reply(request, instance, after, filter) : gone().reply());
+                .thenApply(kept -> {
+                    if (!kept) {
+                        throw gone();
+                    }
+                    return after;
+                });
     }
 
     private CompletableFuture<ChangeFilter> prepare(ChangeFilter filter, Instance instance) {

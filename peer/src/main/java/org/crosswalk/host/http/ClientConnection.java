@@ -34,6 +34,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final long MAX_DROPPED_BYTES = 4L * Upload.MAX_BYTES;
 
     private static final int LINGER_SECONDS = 30;
+    private static final long HALF_CLOSED_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** A client that takes us for a proxy sends these before the path, as do some proxies. */
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?#]*/?");
@@ -52,7 +53,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean keepAlive;
     private boolean shared;
     private HttpVersion version = HttpVersion.HTTP_1_1;
-    private boolean hasSentAll;
+    private volatile boolean hasSentAll;
+    private volatile long sentAllNs;
     private boolean isEndless;
     private boolean lingering;
     private long droppedBytes;
@@ -94,6 +96,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (hasSentAll && (!answering || lingering || isEndless)) {
             var _ = context.close();
         }
+    }
+
+    /** Nor does it get one that takes long. */
+    private boolean isAwaited(ChannelHandlerContext context) {
+        return context.channel().isActive() && (!hasSentAll || System.nanoTime() - sentAllNs < HALF_CLOSED_NS);
     }
 
     private void take(ChannelHandlerContext context, HttpObject part) {
@@ -153,7 +160,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         CompletableFuture<? extends Reply> reply = lobby.answer(
                 request.route(),
                 new Request(
-                        request.head().method(), request.uri(), request.head().headers(), upload.take()),
+                        request.head().method(),
+                        request.uri(),
+                        request.head().headers(),
+                        upload.take(),
+                        null,
+                        () -> isAwaited(context)),
                 context.executor());
         answering = true;
         var _ = reply.whenCompleteAsync(
@@ -224,6 +236,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            sentAllNs = System.nanoTime();
             hasSentAll = true;
             closeIfDone(context);
         } else if (event instanceof IdleStateEvent

@@ -26,8 +26,8 @@ import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/history}. */
-record HistoryEndpoint(Peer peer, InquiryEndpoints inquiry) implements ApiRoute.Endpoint {
-    static final Instant FOR_EVER = Instant.ofEpochMilli(Long.MAX_VALUE);
+record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoint {
+    private static final Instant FOR_EVER = Instant.ofEpochMilli(Long.MAX_VALUE);
     private static final DateTimeFormatter MILLISECONDS =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
@@ -45,8 +45,12 @@ record HistoryEndpoint(Peer peer, InquiryEndpoints inquiry) implements ApiRoute.
                 request.parameter("until") instanceof String until ? time(until, 1) : FOR_EVER,
                 request.parameter("after"));
         int limit = StateEndpoints.limit(request);
-        return inquiry.search(engine -> new Page(entries(engine, question), request.rights(), limit))
+        return searches.run(request, engine -> new Page(entries(engine, question), request.rights(), limit))
                 .thenApply(page -> Reply.json(200, page::write));
+    }
+
+    static HistoryQuery allOf(Table table, List<Value> key) {
+        return new HistoryQuery(table, key, null, Instant.EPOCH, FOR_EVER, null);
     }
 
     /** A date stands for the midnight so many days later. */

@@ -77,7 +77,7 @@ final class Redaction {
                 of.mapping(),
                 of.rows().stream()
                         .filter(row -> rights.names(row.table()))
-                        .map(row -> why(row, row.key(), rights.of(row.table()), false))
+                        .map(row -> why(row, row.key(), rights.of(row.table()), Set.of()))
                         .filter(row -> row.row() != null || !row.existence().isEmpty())
                         .toList());
     }
@@ -122,24 +122,24 @@ final class Redaction {
         };
     }
 
-    /** A hidden row is explained just as one that never was, under the key that was asked for. */
-    static Explanation why(Explanation of, List<Value> asked, TableRights rights) {
-        return why(of, asked, rights, true);
-    }
-
-    private static Explanation why(Explanation of, List<Value> asked, TableRights rights, boolean hasAllValues) {
+    /**
+     * A hidden row is explained just as one that never was, under the key that was asked for.
+     *
+     * @param always the columns that were hers in each state that the row has shown in
+     */
+    static Explanation why(Explanation of, List<Value> asked, TableRights rights, Set<Integer> always) {
         Value[] row = row(of);
         Set<Integer> steady = new HashSet<>(of.table().key());
         for (Explanation.Cell cell : of.cells()) {
             int column = of.table().position(cell.column());
-            if (hasAllValues && row != null && hasAlwaysHad(cell, row[column], of.existence())) {
+            if (row != null && hasAlwaysHad(cell, row[column], of.existence())) {
                 steady.add(column);
             }
         }
         boolean isOneRow =
                 of.existence().stream().noneMatch(source -> source.fate().state() == State.REMOVED);
-        IntPredicate wasAlwaysHers = column ->
-                rights.readsByKey(of.key(), column) || (isOneRow && row != null && rights.readsBy(steady, row, column));
+        IntPredicate wasAlwaysHers = column -> rights.readsByKey(of.key(), column)
+                || (always.contains(column) && isOneRow && row != null && rights.readsBy(steady, row, column));
         List<Explanation.Cell> cells = new ArrayList<>();
         for (Explanation.Cell cell : of.cells()) {
             int column = of.table().position(cell.column());

@@ -45,6 +45,13 @@ sealed interface Reply {
             return new Stream(contentType, Map.of(), Stream::end);
         }
 
+        Stream whenClosed(Runnable action) {
+            return new Stream(contentType, headers, channel -> {
+                channel.closeFuture().addListener(_ -> action.run());
+                writer.accept(channel);
+            });
+        }
+
         static void end(Channel channel) {
             channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
         }

@@ -10,26 +10,40 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.Rights;
 import org.jspecify.annotations.Nullable;
 
-/** A request that has arrived whole. It has {@code rights} if its token is a person's. */
+/**
+ * A request that has arrived whole.
+ *
+ * @param rights if its token is a person's
+ * @param isAwaited false once its client seems to have gone. Any thread may ask
+ */
 @SuppressWarnings("ArrayRecordComponent")
 record Request(
         HttpMethod method,
         QueryStringDecoder uri,
         HttpHeaders headers,
         byte[] body,
-        @Nullable Rights rights) {
+        @Nullable Rights rights,
+        BooleanSupplier isAwaited) {
     Request(HttpMethod method, QueryStringDecoder uri, HttpHeaders headers, byte[] body) {
-        this(method, uri, headers, body, null);
+        this(method, uri, headers, body, null, () -> true);
     }
 
     Request limitedTo(Rights limits) {
-        return new Request(method, uri, headers, body, limits);
+        return new Request(method, uri, headers, body, limits, isAwaited);
+    }
+
+    void requireAwaited() {
+        if (!isAwaited.getAsBoolean()) {
+            throw new ApiError(
+                    503, "unavailable", "this read was given up, since its client had closed the connection");
+        }
     }
 
     /** The table of this name, if the token may read any of it. */
@@ -60,7 +74,7 @@ record Request(
         } catch (IllegalArgumentException _) {
             throw ApiError.malformed("the body must be URL-encoded, as the parameters of an address are");
         }
-        return new Request(method, form, headers, body, rights);
+        return new Request(method, form, headers, body, rights, isAwaited);
     }
 
     /** A misspelt parameter would otherwise be ignored, and the answer would look right. */

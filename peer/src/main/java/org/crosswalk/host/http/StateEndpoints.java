@@ -15,6 +15,7 @@ import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.UnavailableException;
 import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.host.json.Json;
+import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
@@ -25,7 +26,7 @@ import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /** The small endpoints that ask the engine about its state, or set it. */
-record StateEndpoints(Peer peer, Keeper keeper) {
+record StateEndpoints(Peer peer, Keeper keeper, Searches searches) {
     private static final int LONG_TURN_SECONDS = 2;
     private static final int DEFAULT_PAGE = 1000;
     private static final int HOLDS_OF_A_TURN = 200;
@@ -110,7 +111,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         String after = request.parameter("after");
         int limit = limit(request);
         CompletableFuture<List<Hold>> found = request.rights() instanceof Rights rights
-                ? holdsOf(rights, after, limit + 1, new ArrayList<>())
+                ? holdsOf(request, rights, after, limit + 1, new ArrayList<>())
                 : Readiness.instance(keeper).read(engine -> page(engine, after, limit + 1));
         return found.thenApply(holds -> Reply.json(
                 200,
@@ -118,7 +119,9 @@ record StateEndpoints(Peer peer, Keeper keeper) {
     }
 
     /** It looks at a few holds in a turn, until it has enough of hers. */
-    private CompletableFuture<List<Hold>> holdsOf(Rights rights, @Nullable String after, int enough, List<Hold> found) {
+    private CompletableFuture<List<Hold>> holdsOf(
+            Request request, Rights rights, @Nullable String after, int enough, List<Hold> found) {
+        request.requireAwaited();
         return Readiness.instance(keeper)
                 .read(engine -> {
                     List<Hold> page = page(engine, after, HOLDS_OF_A_TURN);
@@ -129,7 +132,7 @@ record StateEndpoints(Peer peer, Keeper keeper) {
                 })
                 .thenCompose(page -> found.size() >= enough || page.size() < HOLDS_OF_A_TURN
                         ? CompletableFuture.completedFuture(found)
-                        : holdsOf(rights, page.getLast().cursor(), enough, found));
+                        : holdsOf(request, rights, page.getLast().cursor(), enough, found));
     }
 
     private static List<Hold> page(Engine engine, @Nullable String after, int limit) {
@@ -144,11 +147,10 @@ record StateEndpoints(Peer peer, Keeper keeper) {
         request.allowParameters("table", "key");
         Table table = request.readableTable(peer, request.requiredParameter("table"));
         List<Value> key = key(table, request.requiredParameter("key"));
-        return Readiness.instance(keeper)
-                .read(engine -> engine.why(table, key))
-                .thenApply(all ->
-                        request.rights() instanceof Rights rights ? Redaction.why(all, key, rights.of(table)) : all)
-                .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
+        CompletableFuture<Explanation> found = request.rights() instanceof Rights rights
+                ? searches.run(request, engine -> new RedactedWhy(engine, rights.of(table), key))
+                : Readiness.instance(keeper).read(engine -> engine.why(table, key));
+        return found.thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
 
     CompletableFuture<Reply> conflicts(Request request) throws IOException {

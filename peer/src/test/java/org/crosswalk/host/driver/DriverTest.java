@@ -5,6 +5,8 @@ import static org.crosswalk.host.process.TestNetwork.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ import org.crosswalk.host.rocks.Syncs;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +97,15 @@ class DriverTest {
         syncs.release();
         CompletableFuture.allOf(later.toArray(CompletableFuture[]::new)).get();
         assertThat(later.getLast().get()).isEqualTo(steps.last());
+    }
+
+    @Test
+    void aReasonDoesNotCountAmongTheEdits() {
+        Table table = network.peer("north").tables().get("student");
+        List<Edit> edits = new ArrayList<>(
+                Collections.nCopies(Requests.MAX_OPEN_EDITS, new Edit.Expect(table, List.of(new Value.Int(1)), null)));
+        edits.add(new Edit.Reason("a new term"));
+        assertThat(driver.submit(null, edits)).isNotCompletedExceptionally();
     }
 
     @Test

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.host.client.Addresses;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RightsToReadTest extends WithClerks {
     private static final String LAW = "read student(name) where faculty = 'Law'";
@@ -87,6 +89,38 @@ class RightsToReadTest extends WithClerks {
         assertThat(ada.why("student", "{'id': 4}")).contains("New").doesNotContain("secret");
         assertThat(ada.why("student", "{'id': 2}")).contains("New").doesNotContain("secret");
         assertThat(ada.why("student", "{'id': 1}")).contains("New", "Ada");
+    }
+
+    @Test
+    void whyGivesNoValueOfAnEarlierRowOrOfATimeBeforeItsOriginMadeItHers() throws Exception {
+        registry.commit("south", "INSERT INTO exam VALUES (3, 'B1', 'secret', NULL), (3, 'B2', 'secret', 1)");
+        north("""
+                DELETE FROM exam WHERE course = 'B1';
+                INSERT INTO exam VALUES (3, 'B1', 'oral', 9);
+                UPDATE exam SET remark = 'oral' WHERE course = 'B2'""");
+        registry.commit("south", "UPDATE exam SET grade = 9 WHERE course = 'B2'");
+        Clerk ada = clerk("ada", "read exam where grade = 9");
+        for (String course : List.of("B1", "B2")) {
+            assertThat(ada.why("exam", "{'student': 3, 'course': '" + course + "'}"))
+                    .contains("oral")
+                    .doesNotContain("secret");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE exam SET grade = 1", "DELETE FROM exam"})
+    void aResumedStreamTellsOfARowThatALateEditHasTakenAway(String late) throws Exception {
+        registry.commit("south", "INSERT INTO exam VALUES (3, 'B1', 'written', 9), (3, 'secret', 'written', 9)");
+        registry.ok("offline", "south");
+        registry.ok("sql", "south", late);
+        north("UPDATE exam SET remark = 'oral' WHERE course = 'B1'; UPDATE student SET name = 'Al' WHERE id = 1");
+        Clerk ada = clerk("ada", "read exam where remark = 'oral' AND grade = 9");
+        String start = ada.stream("").headers().firstValue("Last-Event-ID").orElseThrow();
+        registry.ok("online", "south");
+        registry.commit("south", "INSERT INTO exam VALUES (3, 'B2', 'oral', 9)");
+        assertThat(changes(ada.stream(start)).findFirst().orElseThrow())
+                .contains("{'student':3,'course':'B1'},'row':null")
+                .doesNotContain("secret");
     }
 
     @Test
