@@ -2,15 +2,19 @@ package org.crosswalk.core.delivery;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.value.Tau;
 
 /** What must hold of a frame's parts beyond that they decode. Each check returns its argument, or throws some runtime exception. */
 final class FrameChecks {
+    private static final long MOST_WINDOWS = 16;
+
     private final Plan plan;
     private final HeadChecks heads;
 
@@ -65,6 +69,15 @@ final class FrameChecks {
         return notices;
     }
 
+    /** A sender stops once a window of its messages is untaken. Only a recovery keeps those of several connections. */
+    void inbox(Link link) {
+        LongSummaryStatistics bytes =
+                link.inbox.stream().mapToLong(message -> message.body().length).summaryStatistics();
+        require(
+                bytes.getCount() == 0 || bytes.getSum() - bytes.getMax() <= MOST_WINDOWS * Limits.USUAL.untakenBytes(),
+                "come after more messages than a window holds");
+    }
+
     void forgetNotices() {
         soundNotices.clear();
     }
@@ -92,6 +105,8 @@ final class FrameChecks {
                     mapping.source().equals(link.name) && plan.peer(mapping.target()) == plan.self,
                     "a change by another link's mapping");
         }
+        // Placeholder parents, too, are made where they are needed, and leave only by a mapping.
+        require(change.head != Plan.SCOUT || change.key.length < 2, "a row that no mapping gives");
         require(change.body.cells().length <= change.landing(plan).width, "a row that is wider than its table");
         require(change.head == Plan.SCOUT || heads.fits(change), "a value that its mapping does not write");
         origin(link, change.tau);

@@ -43,6 +43,9 @@ final class FrameReader {
         }
         FrameChecks.require(kind == Header.KIND, "an unknown kind of frame");
         Header header = Header.read(in);
+        if (!meta.isRecovering) {
+            checks.inbox(link);
+        }
         List<Runnable> sections = new ArrayList<>();
         List<Runnable> vouching = new ArrayList<>(0);
         while (in.hasMore()) {
