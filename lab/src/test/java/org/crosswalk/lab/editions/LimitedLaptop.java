@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +47,11 @@ final class LimitedLaptop implements Observer {
     private Network network;
 
     LimitedLaptop(long seed, boolean isHonest, Map<String, String> where, String... may) {
+        this(UnaryOperator.identity(), seed, isHonest, where, may);
+    }
+
+    /** With the campuses' files changed in this way. */
+    LimitedLaptop(UnaryOperator<String> change, long seed, boolean isHonest, Map<String, String> where, String... may) {
         for (List<String> ends : List.of(List.of("north", "south"), List.of("south", "north"))) {
             String peer = ends.getFirst();
             files.put("peers/" + peer + "/schema.sql", SCHEMA);
@@ -55,6 +62,7 @@ final class LimitedLaptop implements Observer {
                     mapping %1$s_h: %1$s.sheet(id: i) -> %2$s.sheet(id: i).
                     """.formatted(peer, ends.getLast()));
         }
+        files.replaceAll((_, text) -> change.apply(text));
         Network first = NetworkReader.read(files);
         files.putAll(new Laptop("pad", first.peer("north"), "pad:7001", where, true, may == null ? null : List.of(may))
                 .files(new Sources(new TreeMap<>(files))));
@@ -82,7 +90,7 @@ final class LimitedLaptop implements Observer {
         }
     }
 
-    /** Each edit is {@code put TABLE VALUE...}, {@code set TABLE KEY COLUMN VALUE}, {@code delete TABLE KEY} or {@code undo TRANSACTION}. */
+    /** Each edit is {@code put TABLE VALUE...}, {@code set TABLE KEY COLUMN VALUE}, {@code delete TABLE KEY} or {@code undo TRANSACTION}. The key ? is a placeholder. */
     Outcome submit(String peer, String... edits) {
         return cluster.commit(
                 peer,
@@ -103,7 +111,11 @@ final class LimitedLaptop implements Observer {
             return new Edit.Undo(words[1], null, List.of());
         }
         Table table = requireNonNull(network.peer(peer).tables().get(words[1]));
-        List<Value> key = List.of(new Value.Text(words[2]));
+        List<Value> key = words[2].equals("?")
+                ? Iterables.find(
+                        cluster.host(peer).tables().rows(words[1]).keySet(),
+                        one -> !one.getFirst().isReal())
+                : List.of(new Value.Text(words[2]));
         return switch (words[0]) {
             case "set" -> new Edit.Update(table, key, Map.of(table.position(words[3]), value(words[4])));
             case "delete" -> new Edit.Delete(table, key);

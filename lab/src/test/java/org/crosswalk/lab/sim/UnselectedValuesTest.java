@@ -242,6 +242,18 @@ class UnselectedValuesTest {
     }
 
     @Test
+    void aLateCorrectionStaysIfItsRowWasDeletedOutsideTheFilter() {
+        Wiretap net = new Wiretap(LAPTOP);
+        net.insert("north", "student", "<<key>>", "first", "Medicine");
+        net.setOffline("office", true);
+        net.commit("north", net.delete("north", "student", "<<key>>"));
+        net.commit("office", net.update("office", "<<key>>", FACULTY, "Law"));
+        net.commit("office", net.update("office", "<<key>>", NOTE, "<<private>>"));
+        net.setOffline("office", false);
+        assertThat(net.sentTo("laptop")).isEmpty();
+    }
+
+    @Test
     void aReplacedValueStaysWhenAFilterOpens() {
         assertThat(filterOpensOnAValueReplacedAt("north")).containsExactly("<<public>>");
     }

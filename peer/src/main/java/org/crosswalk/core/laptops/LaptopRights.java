@@ -423,13 +423,11 @@ final class LaptopRights {
     private boolean wasEver(Function<Past, Stream<Image>> versions, Past past, Predicate<Image> test) {
         Image last = versions.apply(past).findFirst().orElseThrow();
         Set<Tau> others = Sets.filter(births(last), birth -> birth.origin() != laptop);
+        Stream<Image> known = versions.apply(hasEntered(last) ? past.sinceContact() : past)
+                .flatMap(row -> Stream.concat(Stream.of(row), byEarlierRanks(row, past)));
         return test.test(last)
                 || (plan.self != laptop
-                        && Streams.mapWithIndex(
-                                        versions.apply(hasEntered(last) ? past.sinceContact() : past),
-                                        (row, age) -> Stream.concat(
-                                                Stream.of(row).filter(_ -> age > 0), byEarlierRanks(row, past)))
-                                .flatMap(rows -> rows)
+                        && known.skip(1)
                                 .filter(row ->
                                         !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
                                 .anyMatch(test));

@@ -50,6 +50,10 @@ final class Ghosts {
         speaker.rules.joinsOfGhosts(rel, isLocal).stream()
                 .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
                 .forEach(joins::add);
+        // No late correction brings back a row that its origin has deleted, so none makes a mapping select it.
+        if (isLate && life.isDead && then.current(ghost) instanceof Image last) {
+            joins.removeIf(join -> Match.all(join, last, then, now).isEmpty());
+        }
         joins.forEach(join -> recall(now, then, isLate ? now : then, join, asThen, life));
         // A hidden row may be moved at its source. The corrections of the parents that it had stay at home all the
         // same.

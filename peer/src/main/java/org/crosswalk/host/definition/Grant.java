@@ -1,8 +1,14 @@
 package org.crosswalk.host.definition;
 
+import com.google.common.collect.Iterables;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.Token;
 import org.crosswalk.host.definition.syntax.DefinitionLexer;
 import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
@@ -22,13 +28,26 @@ record Grant(Table table, Right right, @Nullable String condition) {
                         .sorted()
                         .map(c -> quoted(table.columns().get(c).name()))
                         .collect(Collectors.joining(", ", "(", ")"));
-        String both = also == null
-                ? condition
-                : condition == null ? also.strip() : "(%s) AND (%s)".formatted(condition, also.strip());
+        List<String> all = Stream.of(condition, also)
+                .filter(Objects::nonNull)
+                .map(Grant::withoutComments)
+                .toList();
+        String both = all.size() == 2 ? "(%s) AND (%s)".formatted(all.toArray()) : Iterables.getFirst(all, null);
         return (right.writes() ? "write " : "read ")
                 + quoted(table.name())
                 + columns
                 + (both == null ? "" : " where " + both);
+    }
+
+    /** A right is written on one line, where a comment would take the rest of it along. */
+    private static String withoutComments(String condition) {
+        StringBuilder text = new StringBuilder();
+        int end = 0;
+        for (Token token : new DefinitionLexer(CharStreams.fromString(condition)).getAllTokens()) {
+            text.append(token.getStartIndex() > end ? " " : "").append(token.getText());
+            end = token.getStopIndex() + 1;
+        }
+        return text.toString().strip();
     }
 
     /** A keyword cannot stand bare in a list of columns. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
@@ -177,6 +178,10 @@ public final class Constraints {
 
     /** What is wrong with a row by itself, or null. */
     public static @Nullable Flaw flaw(Table table, Value[] row) {
+        return flaw(table, row, _ -> false);
+    }
+
+    static @Nullable Flaw flaw(Table table, Value[] row, IntPredicate isUnsent) {
         for (int c = 0; c < row.length; c++) {
             Table.Column column = table.columns().get(c);
             try {
@@ -201,6 +206,9 @@ public final class Constraints {
                 // It is broken too if it cannot be computed.
             }
             List<Integer> read = check.condition().slots();
+            if (read.stream().anyMatch(isUnsent::test)) {
+                continue;
+            }
             return new Flaw(
                     "check",
                     table.describe(

@@ -117,7 +117,9 @@ final class FaultFinder {
         Row row = item.row;
         if (item.now() instanceof Value[] now
                 && !Arrays.equals(now, sound)
-                && Constraints.flaw(row.rel.table, now) instanceof Flaw flaw) {
+                && Constraints.flaw(
+                                row.rel.table, now, column -> new UnsentColumns(plan, row.rel.table).has(now, column))
+                        instanceof Flaw flaw) {
             faults.add(new Fault(
                     flaw.reason(),
                     flaw.message(),
