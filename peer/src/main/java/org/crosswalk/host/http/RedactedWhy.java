@@ -1,17 +1,19 @@
 package org.crosswalk.host.http;
 
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Search;
+import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
 
@@ -23,8 +25,8 @@ final class RedactedWhy implements Search<Explanation> {
     private final Iterator<List<HistoryQuery.Entry>> history;
     /** The columns that were hers in each state so far. */
     private final Set<Integer> always = new HashSet<>();
-    /** When a row first showed under this key. */
-    private Optional<Instant> first = Optional.empty();
+    /** The clock at which a row first showed under this key. */
+    private OptionalLong first = OptionalLong.empty();
 
     RedactedWhy(Engine engine, TableRights rights, List<Value> key) {
         this.rights = rights;
@@ -44,7 +46,8 @@ final class RedactedWhy implements Search<Explanation> {
             return false;
         }
         for (HistoryQuery.Entry entry : history.next()) {
-            first = first.filter(entry.time()::isAfter).or(() -> Optional.of(entry.time()));
+            first = LongStream.concat(first.stream(), LongStream.of(clock(entry.transaction())))
+                    .min();
             Stream.of(entry.before(), entry.after())
                     .flatMap(state -> Stream.ofNullable(state.row()))
                     .forEach(row -> always.removeIf(column -> !rights.reads(row.toArray(Value[]::new), column)));
@@ -56,9 +59,12 @@ final class RedactedWhy implements Search<Explanation> {
     public Explanation result() {
         boolean hasOlderValues = whole.cells().stream()
                 .flatMap(cell -> cell.sources().stream())
-                .anyMatch(source -> first.filter(time -> source.time().toEpochMilli() < time.toEpochMilli())
-                        .isPresent());
+                .anyMatch(source -> clock(source.transaction()) < first.orElse(0));
         // Those are of a time at another peer or under another key, of which this history says nothing.
         return Redaction.why(whole, key, rights, hasOlderValues ? Set.of() : always);
+    }
+
+    private static long clock(String transaction) {
+        return TransactionId.parse(transaction).map(TransactionId::clock).orElse(0L);
     }
 }

@@ -114,6 +114,12 @@ class RightsToWriteTest extends WithClerks {
                 .containsExactly("7");
     }
 
+    @Test
+    void aMadeUpPlaceholderAddsNoParent() throws Exception {
+        String row = "'student': {'placeholder': '" + "1".repeat(32) + "'}";
+        assertThat(clerk("ada", "write fee").edit(put("insert", "fee", row))).startsWith(FORBIDDEN);
+    }
+
     private static String undo(String answer, String row) {
         assertThat(answer).startsWith("200");
         return "{'op': 'undo', 'transaction': '%s'%s}"

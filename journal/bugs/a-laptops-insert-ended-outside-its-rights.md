@@ -1,0 +1,9 @@
+# A laptop's insert ended outside its rights
+
+**Found by** the random judge, `crosswalk-lab rights`. In seed 153 a laptop replaced a draft by a row with another default. In seed 194 its new exam took the state `final` from a row that the campus had hidden under that key. In seed 59 it regraded a final exam that it had made its own by an `expect`.
+
+**Cause.** The check predicted the row from the typed cells, and knew a laptop's own row only by its birth.
+
+**Fix.** The new row must meet the right by itself too. Beside a hidden row, the insert is folded into the row's state and the result is judged. A row is the laptop's own if the laptop supports it.
+
+**Test.** `SemesterTest`, with those seeds.
