@@ -39,7 +39,9 @@ Most peers run with the first compiler only, which has no intrinsics for SHA or 
 
 In a profile of the second, tags, sources and the cipher together had 53 of the engine's 981 samples, and deposits were 21 of those.
 
-## Open
+## Open at that time
+[The first cure has since been built](third-leaks-and-leaving.md).
+
 **A relay that drops a key seals it under the network's key.** It was sent that key, its own mapping does not select it, and a return may reach the home by another route, so the home must be able to open it. The two share no other key.
 No frame or disk has the key in readable form, but a peer further on that runs other code could decrypt it, where otherwise it could only try out student numbers against the tag. Three cures were weighed, and none is built:
 

@@ -44,6 +44,7 @@ final class Semester implements Observer {
     private final Typist typist;
     private final Faculty faculty;
     private final List<Holder> laptops;
+    private final boolean leadsBack;
     /** The laptops make only edits that must be accepted. */
     private final boolean isCareful;
     /** No edit is late and no edition comes, so north's tables have been all that a mapping may select from. */
@@ -66,7 +67,7 @@ final class Semester implements Observer {
         laptops = List.of(typist.any(List.of(Holder.PAD, Holder.BOOK)), Holder.TAB);
         isCareful = random.nextInt(4) == 0;
         isOrderly = random.nextInt(4) == 0;
-        boolean leadsBack = random.nextBoolean();
+        leadsBack = random.nextBoolean();
         note("seed " + seed + (leadsBack ? ", with a way back to the office" : ""));
         faculty = new Faculty(seed, leadsBack, this);
     }
@@ -125,14 +126,17 @@ final class Semester implements Observer {
     private void redefine(boolean changesRanks) {
         note(changesRanks ? "change the ranks" : "change the default");
         Sheets before = faculty.sheets("north");
+        List<String> refused = refused();
+        boolean hadHolds = holds("north");
         if (changesRanks) {
             faculty.changeRanks();
         } else {
             faculty.changeDefault();
         }
         Sheets after = faculty.sheets("north");
-        for (Sheets.Name row :
-                holds("north") ? Set.<Sheets.Name>of() : before.rows().keySet()) {
+        // What shows only now may replace a value.
+        boolean isMixed = hadHolds || holds("north") || !refused().containsAll(refused);
+        for (Sheets.Name row : isMixed ? Set.<Sheets.Name>of() : before.rows().keySet()) {
             for (List<String> column : Lists.partition(Sheets.columnsOf(row.table()), 1)) {
                 require(
                         before.cells(row, column).flatMap(Typist::wordsIn).noneMatch(ofLaptops::contains)
@@ -141,7 +145,7 @@ final class Semester implements Observer {
                                                 ? value.isReal()
                                                 : before.cells(row, column).anyMatch(value::equals)),
                         "an edition takes back no value of a laptop",
-                        row + " " + column);
+                        before.rows().get(row) + " became " + after.rows().get(row));
             }
         }
     }
@@ -160,9 +164,11 @@ final class Semester implements Observer {
     private void edit(Holder author) {
         Sheets before = faculty.sheets("north");
         boolean isInformed = !away.contains(author.peer()) && !holds("north") && !holds(author.peer());
+        boolean wasRefused = refused().stream().anyMatch(committed.get(author)::contains);
         for (int tries = 0; tries < TRIES; tries++) {
             List<Edit> edits = draw(author);
-            if (faculty.cluster.commit(author.peer(), null, edits) instanceof Outcome.Committed done) {
+            if (!edits.isEmpty()
+                    && faculty.cluster.commit(author.peer(), null, edits) instanceof Outcome.Committed done) {
                 committed.put(author, done.transaction());
                 List<String> typed = edits.stream().map(Typist::describe).toList();
                 Typist.wordsIn(typed).filter(_ -> author.isLaptop()).forEach(word -> {
@@ -173,7 +179,11 @@ final class Semester implements Observer {
                 note(author.name() + " " + done.transaction() + " " + typed
                         + (refused().contains(done.transaction()) ? " is refused" : ""));
                 if (isInformed && !author.rights().isEmpty() && !holds("north")) {
-                    judgeChanges(author, before, faculty.sheets("north"), Typist.mayReuseAKey(edits));
+                    judgeChanges(
+                            author,
+                            before,
+                            faculty.sheets("north"),
+                            wasRefused || edits.stream().anyMatch(Typist::freesAKey));
                 }
                 return;
             }
@@ -194,6 +204,8 @@ final class Semester implements Observer {
                 edits.addAll(typist.edit(author, peer, seen));
             } while (random.nextInt(4) == 0);
         }
+        // The office would keep its copy under two keys, and mappings would take an edit of one to the other.
+        edits.removeIf(edit -> leadsBack && author.equals(Holder.OFFICE) && Typist.changesAKey(edit));
         if (author.isPerson()) {
             edits.add(new Edit.Author(RightsReader.read(
                     author.name(), author.words(), peer, problem -> require(false, "a right is understood", problem))));
@@ -221,10 +233,9 @@ final class Semester implements Observer {
                                             .isPresent())
                     .toList();
             require(
-                    (having.size() == 2 && changed.isEmpty())
-                            || having.stream()
-                                    .allMatch(
-                                            sheets -> author.mayWrite(sheets, row, mayReuseAKey ? List.of() : changed)),
+                    (having.size() == 2
+                                    && (changed.isEmpty() || (mayReuseAKey && author.mayWrite(before, row, List.of()))))
+                            || having.stream().allMatch(sheets -> author.mayWrite(sheets, row, changed)),
                     (author.isPerson() ? "a person" : "a laptop") + " changes only what its rights say",
                     before.rows().get(row) + " became " + after.rows().get(row));
         }
@@ -233,10 +244,10 @@ final class Semester implements Observer {
     private void judge() {
         List<String> refused = refused();
         require(refused.stream().noneMatch(accepted::contains), "what was accepted stays so", refused);
-        require(!isCareful || refused.isEmpty(), "an edit within the rights is accepted", refused);
-        // What is held is passed on.
-        hasHeld |= holds("north");
-        // So is a correction of a row that has left, which north never shows.
+        require(!isCareful || hasHeld || refused.isEmpty(), "an edit within the rights is accepted", refused);
+        // What is held is passed on, and a laptop may show a row that it has been told is gone.
+        hasHeld |= holds("north") || laptops.stream().map(Holder::name).anyMatch(this::holds);
+        // A correction of a row that has left is passed on too, and north never shows it.
         Typist.wordsIn(faculty.sheets("north")).forEach(word -> selected.put("north", word));
         for (Holder laptop : laptops) {
             if (!away.contains(laptop.name()) && !away.contains("office")) {

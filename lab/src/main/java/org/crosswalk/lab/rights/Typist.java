@@ -77,15 +77,14 @@ final class Typist {
                 : new Edit.Undo(transaction, exam, any(keys(exam, seen)));
     }
 
-    /** Whether a key may stand for another row after these edits than before. */
-    static boolean mayReuseAKey(List<Edit> edits) {
-        return edits.stream().filter(Edit.OfRow.class::isInstance).count() > 1
-                && edits.stream()
-                        .anyMatch(edit -> edit instanceof Edit.Delete
-                                || (edit instanceof Edit.Update update
-                                        && update.table()
-                                                .key()
-                                                .containsAll(update.cells().keySet())));
+    /** Whether it ends a row, so that its key may stand for another afterwards. */
+    static boolean freesAKey(Edit edit) {
+        return edit instanceof Edit.Delete || changesAKey(edit);
+    }
+
+    static boolean changesAKey(Edit edit) {
+        return edit instanceof Edit.Update update
+                && update.table().key().containsAll(update.cells().keySet());
     }
 
     static String describe(Edit edit) {

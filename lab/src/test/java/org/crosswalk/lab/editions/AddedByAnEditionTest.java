@@ -8,6 +8,7 @@ import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new mapping brings, and what it must not send. */
 class AddedByAnEditionTest {
@@ -84,6 +85,17 @@ class AddedByAnEditionTest {
     @Test
     void norIfItCouldNotBeAskedFor() {
         assertThat(heardFromAClockAhead(0)).doesNotContain("PAST");
+    }
+
+    @Test
+    @ExpectedToFail("a recovery does not know which of the logged stamps were drawn before the edition was taken")
+    void norIfItLosesItsDiskBeforeItHasTheEdition() {
+        Story story = new Story(NORTH_SOUTH);
+        story.host("north").skewClock(HOUR_MS);
+        story.put("north", "exam", "e1", "PAST").grade("north", "e1", "NOW");
+        story.host("north").wipe();
+        story.apply(NORTH_SOUTH, NORTH_WEST);
+        assertThat(story.heardBy("west")).doesNotContain("PAST");
     }
 
     private static String heardFromAClockAhead(long stampAheadMs) {

@@ -53,7 +53,7 @@ public final class Editor implements VisibleRows {
 
     private Permission permission = new Permission(null);
     private Runnable checkOfUndo = () -> {};
-    private Runnable checkOfShownUndo = () -> {};
+    private Runnable checkOfWhatShows = () -> {};
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -129,11 +129,12 @@ public final class Editor implements VisibleRows {
             permission.toUndo(undo, rows.batch);
             List<Change> changes = new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
             checkOfUndo = permission.toApply(changes, plan, rows.present());
-            checkOfShownUndo = permission.toApply(changes, plan, visibility);
+            checkOfWhatShows = permission.toApply(changes, plan, visibility);
             return changes;
         }
         sheet.finish(expects);
         permission.toEnterUntyped(sheet.drafts(), plan, sheet::find);
+        checkOfWhatShows = () -> permission.toHaveEntered(sheet.drafts(), visibility.tables());
         events = new OwnEvents(plan, rows, visibility, constraints, permission, stamp);
         events.log(sheet.drafts());
         return events.changes();
@@ -161,7 +162,7 @@ public final class Editor implements VisibleRows {
 
     /** Once it is uncovered. Mappings have also read what is hidden, so readers may lack a row that was named, or see another value than was typed. */
     public Outcome.@Nullable Refused checkWhatReadersSee() {
-        if (Permission.refusalBy(checkOfShownUndo) instanceof Outcome.Refused refusal) {
+        if (Permission.refusalBy(checkOfWhatShows) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         Tables shown = visibility.tables();

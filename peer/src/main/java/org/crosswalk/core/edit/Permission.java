@@ -10,6 +10,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
@@ -132,6 +133,18 @@ record Permission(@Nullable Rights rights) {
                                     : key.get(parent.keyPlace[c]));
                     toInsert(parent, row, Set.of());
                 }
+            }
+        }
+    }
+
+    /** Once it shows. A row under a new key gets what mappings have said of one that was deleted there. */
+    void toHaveEntered(List<Draft> drafts, Tables shown) {
+        for (Draft draft : rights == null ? List.<Draft>of() : drafts) {
+            if (!draft.isDeleted
+                    && (draft.base == null || draft.isMoved())
+                    && !draft.rel.isWrittenHere
+                    && shown.row(draft.rel, draft.key()) instanceof Image row) {
+                toUpdate(draft.rel, row.values(), row.values(), Set.of());
             }
         }
     }

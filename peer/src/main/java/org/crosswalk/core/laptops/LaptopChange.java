@@ -1,7 +1,10 @@
 package org.crosswalk.core.laptops;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
@@ -21,7 +24,11 @@ final class LaptopChange {
     static long hash(Change change) {
         Claim body = change.body;
         List<Integer> given = IntStream.range(0, body.cells().length)
-                .filter(c -> body.cell(c) != null)
+                .filter(c -> body.cell(c) instanceof Cell cell
+                        && !(body.exists()
+                                && cell.isInsert()
+                                && cell.kind() == Cell.Kind.NULL
+                                && change.rel.firstDefault(c).equals(cell.value())))
                 .boxed()
                 .toList();
         List<Integer> typed = given.stream()
@@ -34,6 +41,39 @@ final class LaptopChange {
             out.number(column).value(body.cells()[column].value());
         }
         return Rel.hash(out.toBytes());
+    }
+
+    /** Whether it is what a row that has left the laptop goes on saying of others' corrections. */
+    static boolean onlyRepeatsOthers(Change change, int laptop) {
+        return change.kind == State.START
+                && !change.body.exists()
+                && !change.rel.isBindings()
+                && Arrays.stream(change.body.cells())
+                        .flatMap(LaptopChange::chain)
+                        .noneMatch(cell -> cell.author().origin() == laptop);
+    }
+
+    /** Without the values of others that the campus has in its row. A row that the laptop supports carries those along. */
+    static Change withoutEchoes(Change change, int laptop, Past past) {
+        List<Image> row = change.rel.isBindings() ? List.of() : past.lastUnderEachKey(change);
+        Cell[] own = change.body.cells().clone();
+        Arrays.setAll(
+                own,
+                c -> chain(own[c]).allMatch(cell -> cell.author().origin() != laptop && has(row, c, cell))
+                        ? null
+                        : own[c]);
+        return Arrays.equals(own, change.body.cells()) ? change : change.saying(change.body.withCells(own));
+    }
+
+    private static boolean has(List<Image> row, int column, Cell cell) {
+        return row.stream()
+                .flatMap(version -> version.cells().get(column).stream())
+                .anyMatch(known ->
+                        known.author().equals(cell.author()) && known.value().equals(cell.value()));
+    }
+
+    private static Stream<Cell> chain(@Nullable Cell first) {
+        return Stream.iterate(first, Objects::nonNull, Cell::next);
     }
 
     /** Whether the laptop's word on that row stays as it is, as when it undoes what was refused. */

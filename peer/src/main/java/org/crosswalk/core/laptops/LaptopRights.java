@@ -70,6 +70,10 @@ final class LaptopRights {
         return TableLimit.may(plan.network, plan.peerName(peer)) == null ? null : new LaptopRights(plan, peer);
     }
 
+    boolean haveRanksChangedSince(long clock) {
+        return lastRanking >= clock;
+    }
+
     /** It was sent nothing that had ended by then. */
     long firstClock() {
         return editions.getFirst().since().clock();
@@ -144,7 +148,7 @@ final class LaptopRights {
             // The laptop did not have that row, so what it once was does not count.
             return writes(rival, cells, past.lastMoment())
                     && allowsResult(rel, rival.values(), cells, past)
-                    && allowsResult(rel, newRow(change, key), cells, past);
+                    && (!change.body.exists() || allowsResult(rel, newRow(change, key), cells, past));
         } else if (isNamed) {
             return wasEver(then -> namedBy(change, then), past, row -> allowsEdit(row, cells, past));
         } else if (!past.rows(rel, rel.table.key(), key).isEmpty()) {
@@ -163,13 +167,26 @@ final class LaptopRights {
     private @Nullable Image rivalByKey(Change change, List<Value> key, Past past) {
         Rel rel = change.rel;
         return !change.body.exists()
-                ? null
+                ? strangerChangedBy(change, key, past)
                 : past.fromTheStart()
                         .versions(rel, rel.table.key(), key)
                         .findFirst()
                         .filter(last -> !births(last).contains(change.body.birth()))
                         .filter(last -> !past.rows(rel, rel.table.key(), key).isEmpty() || hasChildren(last, past))
                         .orElse(null);
+    }
+
+    /** If the campus has deleted the laptop's row, later updates of it count in the next row under its key. */
+    private static @Nullable Image strangerChangedBy(Change change, List<Value> key, Past past) {
+        return change.kind == State.CHANGE
+                        && past.last().row(change.rel, key) instanceof Image row
+                        && !births(row).contains(change.body.birth())
+                        && past.last().ghosts(change.rel, key).stream()
+                                .anyMatch(ghost -> ghost.life().isHidden())
+                        && past.after(change).row(change.rel, key) instanceof Image result
+                        && !Arrays.equals(row.values(), result.values())
+                ? row
+                : null;
     }
 
     private boolean hasChildren(Image parent, Past past) {
@@ -278,8 +295,13 @@ final class LaptopRights {
     private boolean mayWithdraw(Change change, List<Value> key, Past past) {
         Map<Integer, Value> cells = Maps.asMap(withdrawnColumns(change), _ -> Value.NULL);
         Rel rel = change.rel;
+        // Under a new key, a row would come back that the campus has deleted.
+        boolean mayLiveOn = change.kind == State.END && change.body.birth().isNone();
         return cells.isEmpty()
-                || past.rows(rel, rel.table.key(), key).stream().noneMatch(this::hasEntered)
+                || (mayLiveOn ? past : past.lastMoment())
+                        .versions(rel, rel.table.key(), key)
+                        .limit(1)
+                        .noneMatch(this::hasEntered)
                 || wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> writes(row, cells, past));
     }
 
@@ -435,7 +457,7 @@ final class LaptopRights {
 
     /** The past is read by today's ranks. By others, the laptop may have been sent a value that loses now. */
     private Stream<Image> byEarlierRanks(Image row, Past past) {
-        return IntStream.range(0, past.mayBeUnheardOf(lastRanking) ? row.rel().width : 0)
+        return IntStream.range(0, past.mayHaveHadOtherRanks() ? row.rel().width : 0)
                 .boxed()
                 .flatMap(column -> row.cells().get(column).stream()
                         .skip(1)

@@ -100,7 +100,7 @@ public final class LimitedLaptops implements Replay.Screen {
         for (Place place : Iterables.filter(sent.of(laptop.link.peer), each -> !sent.isForbidden(each))) {
             Set<Long> accepted =
                     changesAt(place).stream().map(LaptopChange::hash).collect(Collectors.toSet());
-            verdicts.put(place, new Verdict(Tau.NEVER.clock(), 0, accepted));
+            verdicts.put(place, new Verdict(Tau.NEVER.clock(), 0, false, accepted));
         }
     }
 
@@ -131,7 +131,7 @@ public final class LimitedLaptops implements Replay.Screen {
                 Row row = rows.get(change.rel, plan.open(change.row));
                 // A walk through the stored rows must also come to one of which all is refused.
                 rows.changed(row);
-                arrivals(Place.of(laptop.link.peer, change.tau, row.id)).add(change);
+                arrivals(Place.of(laptop.link.peer, change, row.id)).add(change);
             } else {
                 passed.add(change);
             }
@@ -245,14 +245,16 @@ public final class LimitedLaptops implements Replay.Screen {
     private boolean allows(Laptop laptop, Place place, List<Change> changes, Past past) {
         List<Change> doubtful = changes.stream()
                 .filter(change -> !laptop.rights.alwaysAllows(change))
+                .map(change -> LaptopChange.withoutEchoes(change, place.laptop(), past))
                 .toList();
         if (doubtful.isEmpty()) {
             return true;
         }
         long edition = plan.network.since().clock();
+        long contact = laptop.absences.contactBefore(place.at());
         Verdict old = verdicts.of(place) instanceof Verdict known
                 ? known
-                : new Verdict(edition, laptop.absences.contactBefore(place.at()), Set.of());
+                : new Verdict(edition, contact, laptop.rights.haveRanksChangedSince(contact), Set.of());
         Set<Long> accepted = new HashSet<>(old.accepted());
         boolean isAllowed = true;
         for (Change change : doubtful) {
@@ -266,7 +268,7 @@ public final class LimitedLaptops implements Replay.Screen {
                             || met.stream().noneMatch(births -> Collections.disjoint(old.accepted(), births)))) {
                 continue;
             }
-            if (laptop.rights.allows(change, past.withContactAt(old.contact()))) {
+            if (laptop.rights.allows(change, past.asKnownAt(old))) {
                 accepted.add(hash);
                 met.forEach(accepted::addAll);
             } else {
@@ -274,7 +276,13 @@ public final class LimitedLaptops implements Replay.Screen {
                 isAllowed = false;
             }
         }
-        verdicts.put(place, new Verdict(old.accepted().isEmpty() ? edition : old.edition(), old.contact(), accepted));
+        verdicts.put(
+                place,
+                new Verdict(
+                        old.accepted().isEmpty() ? edition : old.edition(),
+                        old.contact(),
+                        old.hadOtherRanks(),
+                        accepted));
         return isAllowed;
     }
 

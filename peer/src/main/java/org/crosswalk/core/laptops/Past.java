@@ -10,7 +10,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.laptops.SentChanges.Place;
+import org.crosswalk.core.laptops.Verdicts.Verdict;
 import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -34,42 +36,41 @@ final class Past {
     /** The first moment is the one of this clock. */
     private final long start;
 
-    private final long contact;
+    private final @Nullable Verdict first;
     private final Tau end;
 
     Past(Plan plan, Rows rows, Tau end) {
-        this(plan, rows, 0, 0, end, new HashSet<>());
+        this(plan, rows, 0, null, end, new HashSet<>());
     }
 
-    private Past(Plan plan, Rows rows, long start, long contact, Tau end, Set<Long> topics) {
+    private Past(Plan plan, Rows rows, long start, @Nullable Verdict first, Tau end, Set<Long> topics) {
         this.plan = plan;
         this.rows = rows;
         this.start = start;
-        this.contact = contact;
+        this.first = first;
         this.end = end;
         this.topics = topics;
     }
 
     Past since(long clock) {
-        return new Past(plan, rows, Math.max(start, clock), contact, end, topics);
+        return new Past(plan, rows, Math.max(start, clock), first, end, topics);
     }
 
-    /** See {@link Absences#contactBefore}. */
-    Past withContactAt(long clock) {
-        return new Past(plan, rows, start, clock, end, topics);
+    /** With what a verdict has noted of the laptop's knowledge. */
+    Past asKnownAt(Verdict verdict) {
+        return new Past(plan, rows, start, verdict, end, topics);
     }
 
     Past sinceContact() {
-        return since(contact);
+        return first == null ? this : since(first.contact());
     }
 
     Past fromTheStart() {
-        return new Past(plan, rows, 0, contact, end, topics);
+        return new Past(plan, rows, 0, first, end, topics);
     }
 
-    /** Whether the laptop had been out of touch since before this clock, and that counts. */
-    boolean mayBeUnheardOf(long clock) {
-        return start < end.clock() && contact <= clock;
+    boolean mayHaveHadOtherRanks() {
+        return start < end.clock() && first != null && first.hadOtherRanks();
     }
 
     /** Whether the transaction at its end changes this row too. */
@@ -105,6 +106,17 @@ final class Past {
         return answers(tables -> find(tables, rel, columns, values));
     }
 
+    /** The last version of a change's row under its key, and under each that a row of its birth has had. */
+    List<Image> lastUnderEachKey(Change change) {
+        Rel rel = change.rel;
+        List<List<Value>> others = change.body.is(Claim.MOVED)
+                ? new Moment(end.previous()).find(rel.byBirth, List.of(Rel.entryOfBirth(change.body.birth())))
+                : List.of();
+        return Stream.concat(Stream.of(plan.open(change.row)), others.stream())
+                .flatMap(key -> versions(rel, rel.table.key(), key).limit(1))
+                .toList();
+    }
+
     /** Those that had them last. */
     List<Image> rows(Rel rel, List<Integer> columns, List<Value> values) {
         return find(last(), rel, columns, values);
@@ -112,7 +124,7 @@ final class Past {
 
     /** The same moments, with no topics yet. */
     Past apart() {
-        return new Past(plan, rows, start, contact, end, new HashSet<>());
+        return new Past(plan, rows, start, first, end, new HashSet<>());
     }
 
     /** The keys of at least the items that have ever had these values. They are read as they are asked for. */

@@ -22,9 +22,10 @@ final class SentChanges {
      * @param at its transaction; or a tau at which something from the campus has made it say its earlier edits again
      */
     record Place(int laptop, Tau at, Key row) {
-        /** What follows the first hop may follow from the verdict, and so must have no say in it. */
-        static Place of(int laptop, Tau tau, Key row) {
-            return new Place(laptop, isOfAnEdit(laptop, tau) ? tau.txn() : tau, row);
+        /** What follows the first hop may follow from the verdict, and so must have no say in it. Nor must others' values, which late input can add. */
+        static Place of(int laptop, Change change, Key row) {
+            boolean isEdit = isOfAnEdit(laptop, change.tau) && !LaptopChange.onlyRepeatsOthers(change, laptop);
+            return new Place(laptop, isEdit ? change.tau.txn() : change.tau, row);
         }
 
         long topic() {

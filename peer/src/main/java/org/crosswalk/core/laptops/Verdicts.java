@@ -21,9 +21,10 @@ public final class Verdicts {
     /**
      * @param edition the clock of the one under which something was first accepted
      * @param contact see {@link Absences#contactBefore}
+     * @param hadOtherRanks the campus has changed its trust between that contact and the first verdict
      * @param accepted hashes of the accepted changes, and of the births of the rows that those have met
      */
-    record Verdict(long edition, long contact, Set<Long> accepted) {}
+    record Verdict(long edition, long contact, boolean hadOtherRanks, Set<Long> accepted) {}
 
     private static final char LOGGED = 'v';
     private static final char UNLOGGED = 'u';
@@ -82,14 +83,15 @@ public final class Verdicts {
         }
         List<Long> all = numbers(new Decoder(stored).values());
         List<Long> verdict = all.subList(NUMBERS_OF_A_PLACE, all.size());
-        return new Verdict(verdict.get(0), verdict.get(1), Set.copyOf(verdict.subList(2, verdict.size())));
+        return new Verdict(
+                verdict.get(0), verdict.get(1), verdict.get(2) != 0, Set.copyOf(verdict.subList(3, verdict.size())));
     }
 
     void put(Place place, Verdict verdict) {
         List<Value> record = record(
                 place,
                 Stream.concat(
-                        Stream.of(verdict.edition, verdict.contact),
+                        Stream.of(verdict.edition, verdict.contact, verdict.hadOtherRanks ? 1L : 0L),
                         verdict.accepted.stream().sorted()));
         if (verdict.equals(read(LOGGED, place))) {
             batch.delete(key(UNLOGGED, record));

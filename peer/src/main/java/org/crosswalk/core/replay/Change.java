@@ -211,6 +211,11 @@ public final class Change {
                 .causedBy(edit);
     }
 
+    /** For a check alone: the same with another body. */
+    public Change saying(Claim other) {
+        return new Change(head, Arrays.asList(key), row, tau, source, kind, other, count).at(rel, feed, edit);
+    }
+
     public Change counted(int other) {
         Change change = new Change(head, Arrays.asList(key), row, tau, source, kind, body, other);
         change.start = start;

@@ -49,7 +49,8 @@ record ChangesEndpoint(Peer peer, Keeper keeper, Searches searches, Workers keyR
                             Map.of("Last-Event-ID", ChangeStream.eventId(instance, last)),
                             Reply.Stream::end));
         }
-        ChangeFilter filter = new ChangeFilter(tables, request.rights(), "true".equals(request.parameter("births")), budget);
+        ChangeFilter filter =
+                new ChangeFilter(tables, request.rights(), "true".equals(request.parameter("births")), budget);
         return CompletableFuture.completedFuture(filter)
                 .thenAccept(ChangeFilter::requireRoom)
                 .thenCompose(_ -> start(request, instance, filter))
