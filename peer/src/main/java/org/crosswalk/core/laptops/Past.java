@@ -106,14 +106,15 @@ final class Past {
         return answers(tables -> find(tables, rel, columns, values));
     }
 
-    /** The last version of a change's row under its key, and under each that a row of its birth has had. */
+    /** The rows and ghosts under a change's key, and under each that a row of its birth has had. */
     List<Image> lastUnderEachKey(Change change) {
         Rel rel = change.rel;
+        Tables last = last();
         List<List<Value>> others = change.body.is(Claim.MOVED)
                 ? new Moment(end.previous()).find(rel.byBirth, List.of(Rel.entryOfBirth(change.body.birth())))
                 : List.of();
         return Stream.concat(Stream.of(plan.open(change.row)), others.stream())
-                .flatMap(key -> versions(rel, rel.table.key(), key).limit(1))
+                .flatMap(key -> Stream.concat(Stream.ofNullable(last.row(rel, key)), last.ghosts(rel, key).stream().map(ghost -> last.ghost(rel, ghost))))
                 .toList();
     }
 
