@@ -6,4 +6,4 @@
 
 **Fix.** Values of others that the campus has are left out of the judgement. A change that has nothing else is judged apart from its transaction.
 
-**Test.** `SemesterTest`, with those seeds.
+**Test.** `AcceptedEditsTest.notAnothersLateValueThatItsRowCarriesAlong`.

@@ -250,7 +250,7 @@ final class Semester implements Observer {
         // A correction of a row that has left is passed on too, and north never shows it.
         Typist.wordsIn(faculty.sheets("north")).forEach(word -> selected.put("north", word));
         for (Holder laptop : laptops) {
-            if (!away.contains(laptop.name()) && !away.contains("office")) {
+            if (away.isEmpty()) {
                 committed.get(laptop).stream()
                         .filter(txn -> !refused.contains(txn))
                         .forEach(accepted::add);

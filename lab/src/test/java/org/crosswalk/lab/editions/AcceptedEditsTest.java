@@ -50,6 +50,18 @@ class AcceptedEditsTest {
         assertThatExamsStay(net, "1 ada L1 A, 2 cy A1 C, 3 cy L1 A");
     }
 
+    @Test
+    void notAnothersLateValueThatItsRowCarriesAlong() {
+        LimitedLaptop net = new LimitedLaptop(
+                1, true, Map.of(), "write exam(id, student, course) where course = 'L1'", "read exam", "read student");
+        net.edit("pad", "put exam 3 ada L1");
+        net.cluster.host("south").setOffline(true);
+        net.edit("south", "set exam 3 grade A");
+        net.edit("pad", "set exam 3 id 4");
+        net.cluster.host("south").setOffline(false);
+        assertThatExamsStay(net, "1 ada L1 B, 2 cy A1 C, 4 ada L1 A");
+    }
+
     private static void assertThatExamsStay(LimitedLaptop net, String exams) {
         net.cluster.host("pad").setOffline(false);
         net.cluster.runUntilQuiet();

@@ -67,6 +67,38 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
+    void notAsTheParentOfARowThatIsMeantForARefusedOne() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("north", "set student ada faculty Art");
+        String student = net.edit("pad", "put student ada Law Other");
+        String exam = net.edit("pad", "put exam 3 ada L1 A");
+        assertThat(net.refused()).containsExactly(student, exam);
+        net.edit("pad", "set student ada id dee");
+        assertThat(net.rows("south", "student")).contains("dee Law Other");
+        assertThat(net.rows("south", "exam")).doesNotContain("3 ada");
+    }
+
+    @Test
+    void notByANewKeyForItsOwnRowWhichTheCampusHasDeleted() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.edit("north", "set exam 3 course A1");
+        net.edit("north", "delete exam 3");
+        assertThatItIsRefused(net, "set exam 3 id 4");
+    }
+
+    @Test
+    void notByAnUpdateOfItsOwnRowWhoseKeyAnotherHasGot() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.edit("north", "set exam 3 course A1");
+        net.edit("north", "delete exam 3");
+        net.edit("south", "put exam 3 cy A1 C");
+        net.edit("pad", "set exam 3 grade A");
+        assertThat(net.rows("north", "exam")).endsWith("3 cy A1 C");
+    }
+
+    @Test
     void aNullInPlaceOfADefaultNeedsTheRightToItsColumn() {
         LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write student(id, faculty, name)");
         net.edit("pad", "put student bo Law Bo NULL");

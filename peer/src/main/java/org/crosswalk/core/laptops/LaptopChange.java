@@ -57,11 +57,14 @@ final class LaptopChange {
     static Change withoutEchoes(Change change, int laptop, Past past) {
         List<Image> row = change.rel.isBindings() ? List.of() : past.lastUnderEachKey(change);
         Cell[] own = change.body.cells().clone();
-        Arrays.setAll(
-                own,
-                c -> chain(own[c]).allMatch(cell -> cell.author().origin() != laptop && has(row, c, cell))
-                        ? null
-                        : own[c]);
+        for (int c = 0; c < own.length; c++) {
+            int column = c;
+            if (own[c] != null
+                    && chain(own[c]).allMatch(cell -> cell.author().origin() != laptop && has(row, column, cell))) {
+                // In a change, it takes the place of the laptop's own value.
+                own[c] = change.kind == State.CHANGE ? Cell.GONE : null;
+            }
+        }
         return Arrays.equals(own, change.body.cells()) ? change : change.saying(change.body.withCells(own));
     }
 

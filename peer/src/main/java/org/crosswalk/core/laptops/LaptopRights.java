@@ -116,6 +116,15 @@ final class LaptopRights {
         return columns.isEmpty() || (limit(rel).rights().writesEverywhere(columns) && isFreeOfOtherRows(rel));
     }
 
+    boolean isNoNews(Change change, Past past) {
+        Rel rel = change.rel;
+        List<Value> key = plan.open(change.row);
+        return !rel.isBindings()
+                && (change.kind != State.END || isOwnEnd(change))
+                && LaptopChange.saysNothingNew(
+                        change, past.lastState(rel, key), past.last().row(rel, key));
+    }
+
     /** For a change that it does not always allow. */
     boolean allows(Change change, Past past) {
         Rel rel = change.rel;
@@ -124,10 +133,6 @@ final class LaptopRights {
             return Plan.valuesOf(change.body).stream()
                     .filter(Value::isReal)
                     .allMatch(value -> allowsFill(key.getFirst(), value, past));
-        } else if ((change.kind != State.END || isOwnEnd(change))
-                && LaptopChange.saysNothingNew(
-                        change, past.lastState(rel, key), past.last().row(rel, key))) {
-            return true;
         }
         Map<Integer, Value> cells = written(change, past);
         return mayWithdraw(change, key, past)
@@ -444,15 +449,20 @@ final class LaptopRights {
      */
     private boolean wasEver(Function<Past, Stream<Image>> versions, Past past, Predicate<Image> test) {
         Image last = versions.apply(past).findFirst().orElseThrow();
+        if (test.test(last)) {
+            return true;
+        } else if (plan.self == laptop) {
+            return false;
+        }
         Set<Tau> others = Sets.filter(births(last), birth -> birth.origin() != laptop);
-        Stream<Image> known = versions.apply(hasEntered(last) ? past.sinceContact() : past)
+        Stream<Image> known = versions.apply(
+                        hasEntered(last)
+                                ? past.sinceContact()
+                                : past.hasAnotherRowAs(laptop, last, births(last)) ? past.lastMoment() : past)
                 .flatMap(row -> Stream.concat(Stream.of(row), byEarlierRanks(row, past)));
-        return test.test(last)
-                || (plan.self != laptop
-                        && known.skip(1)
-                                .filter(row ->
-                                        !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
-                                .anyMatch(test));
+        return known.skip(1)
+                .filter(row -> !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))
+                .anyMatch(test);
     }
 
     /** The past is read by today's ranks. By others, the laptop may have been sent a value that loses now. */

@@ -245,7 +245,6 @@ public final class LimitedLaptops implements Replay.Screen {
     private boolean allows(Laptop laptop, Place place, List<Change> changes, Past past) {
         List<Change> doubtful = changes.stream()
                 .filter(change -> !laptop.rights.alwaysAllows(change))
-                .map(change -> LaptopChange.withoutEchoes(change, place.laptop(), past))
                 .toList();
         if (doubtful.isEmpty()) {
             return true;
@@ -257,7 +256,8 @@ public final class LimitedLaptops implements Replay.Screen {
                 : new Verdict(edition, contact, laptop.rights.haveRanksChangedSince(contact), Set.of());
         Set<Long> accepted = new HashSet<>(old.accepted());
         boolean isAllowed = true;
-        for (Change change : doubtful) {
+        for (Change whole : doubtful) {
+            Change change = LaptopChange.withoutEchoes(whole, place.laptop(), past);
             long hash = LaptopChange.hash(change);
             List<List<Long>> met = laptop.rights
                     .birthsMet(change, past)
@@ -268,7 +268,7 @@ public final class LimitedLaptops implements Replay.Screen {
                             || met.stream().noneMatch(births -> Collections.disjoint(old.accepted(), births)))) {
                 continue;
             }
-            if (laptop.rights.allows(change, past.asKnownAt(old))) {
+            if (laptop.rights.isNoNews(whole, past) || laptop.rights.allows(change, past.asKnownAt(old))) {
                 accepted.add(hash);
                 met.forEach(accepted::addAll);
             } else {

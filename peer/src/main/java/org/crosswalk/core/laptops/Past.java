@@ -2,6 +2,7 @@ package org.crosswalk.core.laptops;
 
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -83,6 +84,18 @@ final class Past {
         return places.stream().anyMatch(place -> !sent.at(place).isEmpty());
     }
 
+    /** Whether a laptop has entered a row of another birth under this one's key, and was refused. It then means that one. */
+    boolean hasAnotherRowAs(int laptop, Image row, Set<Tau> births) {
+        SentChanges sent = new SentChanges(rows.batch);
+        return sent.of(laptop, rows.get(row.rel(), row.parts().getFirst().key()).id).stream()
+                .filter(place -> place.isEdit() && place.at().isBefore(end))
+                .flatMap(place -> sent.at(place).stream().sorted(Comparator.comparingInt(change -> change.kind)))
+                .filter(change -> change.body.exists() && (change.kind == State.START || change.kind == State.END))
+                .reduce((_, later) -> later)
+                .filter(last -> last.kind == State.START && !births.contains(last.body.birth()))
+                .isPresent();
+    }
+
     Past lastMoment() {
         return since(end.clock());
     }
@@ -114,7 +127,9 @@ final class Past {
                 ? new Moment(end.previous()).find(rel.byBirth, List.of(Rel.entryOfBirth(change.body.birth())))
                 : List.of();
         return Stream.concat(Stream.of(plan.open(change.row)), others.stream())
-                .flatMap(key -> Stream.concat(Stream.ofNullable(last.row(rel, key)), last.ghosts(rel, key).stream().map(ghost -> last.ghost(rel, ghost))))
+                .flatMap(key -> Stream.concat(
+                        Stream.ofNullable(last.row(rel, key)),
+                        last.ghosts(rel, key).stream().map(ghost -> last.ghost(rel, ghost))))
                 .toList();
     }
 
