@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete that the campus accepts cannot be undone, so a refused transaction that has one needs another way out. */
 class RefusedDeleteTest {
@@ -35,6 +36,15 @@ class RefusedDeleteTest {
         net.edit("pad", "set exam 3 grade D");
         assertThat(net.refused()).isEmpty();
         assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 3 ada L2 D");
+    }
+
+    @Test
+    @ExpectedToFail("her new key updates the exam, whose insert stays refused")
+    void alsoIfAnExamRefersToItOutsideItsKey() {
+        net.edit("pad", "put student cy Law Other");
+        net.edit("pad", "put exam 3 cy L1 A");
+        net.edit("pad", "set student cy id dee");
+        assertThat(net.rows("north", "exam")).endsWith("3 dee L1 A");
     }
 
     private void assertThatAllIsAsBefore() {

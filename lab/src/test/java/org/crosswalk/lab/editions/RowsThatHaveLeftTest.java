@@ -73,7 +73,7 @@ class RowsThatHaveLeftTest {
         String student = net.edit("pad", "put student ada Law Other");
         String exam = net.edit("pad", "put exam 3 ada L1 A");
         assertThat(net.refused()).containsExactly(student, exam);
-        net.edit("pad", "set student ada id dee");
+        net.edit("pad", "delete exam 3", "set student ada id dee");
         assertThat(net.rows("south", "student")).contains("dee Law Other");
         assertThat(net.rows("south", "exam")).doesNotContain("3 ada");
     }
@@ -96,6 +96,19 @@ class RowsThatHaveLeftTest {
         net.edit("south", "put exam 3 cy A1 C");
         net.edit("pad", "set exam 3 grade A");
         assertThat(net.rows("north", "exam")).endsWith("3 cy A1 C");
+    }
+
+    @Test
+    void notWhileItHoldsHerLeavingForAnExamOfItsOwn() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.edit("north", "set student ada faculty Art");
+        assertThat(net.rows("pad", "student")).contains("ada Law");
+        for (String edit :
+                List.of("set student ada faculty Law", "set exam 1 grade A", "delete exam 1", "put exam 4 ada L1 A")) {
+            assertThat(net.submit("pad", edit)).as(edit).isInstanceOf(Outcome.Refused.class);
+        }
+        assertThatItIsRefused(net, "set exam 3 grade A");
     }
 
     @Test

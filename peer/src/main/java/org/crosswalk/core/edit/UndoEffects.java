@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -56,12 +57,13 @@ public final class UndoEffects {
         keys.forEach((edit, reached) -> before.put(edit, rows(tables, edit.rel, reached)));
     }
 
-    /** A correction follows its row to the keys that its origin gives it. */
+    /** A correction follows its row to the keys that its origin gives it, and an own row goes to one that a correction gives it. */
     private void addLaterKeys(Tables tables, Rel rel, List<Value> key, Set<List<Value>> reached) {
         for (Life life : world.state(rel, key).lives(rel)) {
             for (List<Value> other : world.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth())))) {
                 if (tables.row(rel, other) instanceof Image heir
-                        && heir.parts().stream().anyMatch(part -> part.key().equals(key))) {
+                        && Stream.concat(heir.parts().stream(), Stream.ofNullable(heir.own()))
+                                .anyMatch(part -> part.key().equals(key))) {
                     reached.add(other);
                 }
             }

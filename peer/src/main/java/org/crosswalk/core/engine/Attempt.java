@@ -31,6 +31,7 @@ final class Attempt {
     private final Plan plan;
     private final Steps steps;
     private final Refusals refusals;
+    private final Visibility visibility;
     private final Tau stamp;
     private final Replay replay;
     private final Editor editor;
@@ -47,6 +48,7 @@ final class Attempt {
         steps = core.steps;
         refusals = core.delivery.refusals;
         this.stamp = stamp;
+        this.visibility = visibility;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
         arrival = new Arrival(core.gate, visibility, replay, stamp, Arrival.Kind.OWN, 0);
@@ -79,7 +81,7 @@ final class Attempt {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
         OwnEdits limits = new OwnEdits(plan, replay.rows, refusals, stamp, changes);
-        if (limits.checkBefore() instanceof Outcome.Refused refusal) {
+        if (limits.checkBefore(visibility.tables()) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         hasApplied = true;

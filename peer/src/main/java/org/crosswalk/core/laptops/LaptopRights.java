@@ -99,6 +99,31 @@ final class LaptopRights {
         return allowsEdit(before, cells, past);
     }
 
+    /** At the laptop: whether a change edits a row, or names a parent, that it has been told is gone. Such a row still shows while its end is held. */
+    boolean usesRowThatHasLeft(Change change, Past past, Tables shown) {
+        Rel rel = change.rel;
+        if (rel.isBindings()) {
+            return false;
+        }
+        Map<Integer, Value> cells = written(change, past);
+        return (change.kind != State.START && hasLeft(rel, rel.table.key(), change.row, past, shown))
+                || limit(rel).references().stream()
+                        .filter(reference ->
+                                change.kind != State.ERASE && cells.keySet().containsAll(reference.columns()))
+                        .anyMatch(reference -> hasLeft(
+                                plan.rel(reference.parent()),
+                                reference.parentColumns(),
+                                reference.columns().stream().map(cells::get).toList(),
+                                past,
+                                shown));
+    }
+
+    private boolean hasLeft(Rel rel, List<Integer> columns, List<Value> values, Past past, Tables shown) {
+        return !isWhole(rel, new HashSet<>())
+                && past.rows(rel, columns, values).isEmpty()
+                && !Past.find(shown, rel, columns, values).isEmpty();
+    }
+
     private TableLimit limit(Rel rel) {
         return limits.computeIfAbsent(rel, _ -> TableLimit.of(plan, plan.peerName(laptop), rel.table));
     }
@@ -370,7 +395,8 @@ final class LaptopRights {
         return limit(row.rel())
                         .rights()
                         .writes(row.values(), cells.keySet().stream().mapToInt(c -> c))
-                && hasParents(row.rel(), row.values(), isOwn(row), past, Set.of());
+                && hasParents(
+                        row.rel(), row.values(), isOwn(row), hasEntered(row) ? past.sinceContact() : past, Set.of());
     }
 
     /** A row that has the UNIQUE values already would become one with it, or could lose them. */

@@ -7,6 +7,7 @@ import org.crosswalk.core.edit.UndoEffects;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.api.Outcome;
@@ -32,10 +33,12 @@ public final class OwnEdits {
     }
 
     /** Before it is applied. Null if nothing speaks against it. */
-    public Outcome.@Nullable Refused checkBefore() {
+    public Outcome.@Nullable Refused checkBefore(Tables shown) {
         return rights instanceof LaptopRights own
                 ? refusal(changes.stream()
-                        .filter(change -> !own.alwaysAllows(change) && !own.allows(change, past.apart()))
+                        .filter(change -> !own.alwaysAllows(change)
+                                && (own.usesRowThatHasLeft(change, past.apart(), shown)
+                                        || !own.allows(change, past.apart())))
                         .map(change -> change.rel))
                 : null;
     }

@@ -191,7 +191,7 @@ final class Past {
         });
     }
 
-    private static List<Image> find(Tables tables, Rel rel, List<Integer> columns, List<Value> values) {
+    static List<Image> find(Tables tables, Rel rel, List<Integer> columns, List<Value> values) {
         Access access = rel.access(columns);
         if (values.contains(Value.NULL)) {
             return List.of();
