@@ -4,6 +4,6 @@
 
 **Cause.** A laptop's word on a row can carry others' corrections along. Late input adds to those, and they were judged as if its holder had typed them.
 
-**Fix.** Values of others that the campus has are left out of the judgement. A change that has nothing else is judged apart from its transaction.
+**Fix.** Values of others that the campus has are left out of the judgement. A change that only repeats earlier values is judged apart from its transaction.
 
 **Test.** `AcceptedEditsTest.notAnothersLateValueThatItsRowCarriesAlong`.

@@ -8,6 +8,7 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That a row has once met a laptop's rights does not let a laptop with unaltered files change it. */
 class RowsThatHaveLeftTest {
@@ -109,6 +110,14 @@ class RowsThatHaveLeftTest {
             assertThat(net.submit("pad", edit)).as(edit).isInstanceOf(Outcome.Refused.class);
         }
         assertThatItIsRefused(net, "set exam 3 grade A");
+    }
+
+    @Test
+    @ExpectedToFail("the campus does not know what the laptop has shown")
+    void norWithAlteredFiles() {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), EXAMS, "read exam");
+        net.edit("north", "set exam 1 course A1");
+        assertThatItIsRefused(net, "set exam 1 grade A");
     }
 
     @Test

@@ -43,14 +43,14 @@ final class LaptopChange {
         return Rel.hash(out.toBytes());
     }
 
-    /** Whether it is what a row that has left the laptop goes on saying of others' corrections. */
-    static boolean onlyRepeatsOthers(Change change, int laptop) {
+    /** Whether it is what a row that has left the laptop goes on saying of earlier edits. */
+    static boolean onlyRepeats(Change change) {
         return change.kind == State.START
                 && !change.body.exists()
                 && !change.rel.isBindings()
                 && Arrays.stream(change.body.cells())
                         .flatMap(LaptopChange::chain)
-                        .noneMatch(cell -> cell.author().origin() == laptop);
+                        .noneMatch(cell -> cell.author().isOfSameTxn(change.tau));
     }
 
     /** Without the values of others that the campus has in its row. A row that the laptop supports carries those along. */

@@ -23,6 +23,7 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.network.Network;
@@ -325,13 +326,9 @@ final class LaptopRights {
     private boolean mayWithdraw(Change change, List<Value> key, Past past) {
         Map<Integer, Value> cells = Maps.asMap(withdrawnColumns(change), _ -> Value.NULL);
         Rel rel = change.rel;
-        // Under a new key, a row would come back that the campus has deleted.
-        boolean mayLiveOn = change.kind == State.END && change.body.birth().isNone();
+        // Also if the campus has deleted it, since it would come back under a new key.
         return cells.isEmpty()
-                || (mayLiveOn ? past : past.lastMoment())
-                        .versions(rel, rel.table.key(), key)
-                        .limit(1)
-                        .noneMatch(this::hasEntered)
+                || past.versions(rel, rel.table.key(), key).limit(1).noneMatch(this::hasEntered)
                 || wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> writes(row, cells, past));
     }
 

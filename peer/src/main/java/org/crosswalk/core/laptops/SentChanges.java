@@ -22,9 +22,9 @@ final class SentChanges {
      * @param at its transaction; or a tau at which something from the campus has made it say its earlier edits again
      */
     record Place(int laptop, Tau at, Key row) {
-        /** What follows the first hop may follow from the verdict, and so must have no say in it. Nor must others' values, which late input can add. */
+        /** What follows the first hop may follow from the verdict, and so must have no say in it. Nor must the values of other transactions, which it only repeats. */
         static Place of(int laptop, Change change, Key row) {
-            boolean isEdit = isOfAnEdit(laptop, change.tau) && !LaptopChange.onlyRepeatsOthers(change, laptop);
+            boolean isEdit = isOfAnEdit(laptop, change.tau) && !LaptopChange.onlyRepeats(change);
             return new Place(laptop, isEdit ? change.tau.txn() : change.tau, row);
         }
 
