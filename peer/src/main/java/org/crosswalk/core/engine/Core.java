@@ -59,6 +59,7 @@ final class Core {
     final Inbound inbound = new Inbound(this);
     final Commits commits = new Commits(this);
     final Recovery recovery;
+    final Restepping restepping;
     final IdBlocks idBlocks;
     final IdMaker ids;
     final Runs runs;
@@ -101,8 +102,11 @@ final class Core {
         idBlocks = new IdBlocks(identity.idRange(), identity.name(), plan.peers, isRestored, nonce);
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this, identity);
+        restepping = new Restepping(this);
+        restepping.prepare();
         uptake.prepare();
         holds.load(uptake::keepHistory);
+        restepping.begin();
         uptake.finish();
         steps.takeFresh();
         save();

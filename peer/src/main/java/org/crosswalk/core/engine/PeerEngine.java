@@ -221,6 +221,7 @@ public final class PeerEngine implements Engine {
         hasWorked |= core.history.logSome();
         // Its stamp could overtake a large commit's.
         hasWorked |= submissions.isEmpty() && core.logVerdicts();
+        hasWorked |= !isBusy && submissions.isEmpty() && core.restepping.work();
 
         if (core.jobs.isEmpty()) {
             core.isFollowingEdition = false;

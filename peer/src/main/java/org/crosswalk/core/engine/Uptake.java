@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Uptake {
     private static final int ROWS_OF_A_PAGE = 256;
     /** A timeline begins with an empty saying at {@link Tau#NONE}, which must stay. */
-    private static final Tau BEFORE_ALL = Tau.stamp(1, 0);
+    static final Tau BEFORE_ALL = Tau.stamp(1, 0);
 
     private final Core core;
     private final Plan plan;

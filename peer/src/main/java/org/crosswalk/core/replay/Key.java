@@ -12,11 +12,11 @@ public record Key(byte[] bytes, long hash) {
     }
 
     /** For a cursor, which is null at its start. */
-    static byte[] bytesOf(@Nullable Key key) {
+    public static byte[] bytesOf(@Nullable Key key) {
         return key == null ? Batch.NOTHING : key.bytes;
     }
 
-    static @Nullable Key orNull(byte[] bytes) {
+    public static @Nullable Key orNull(byte[] bytes) {
         return bytes.length == 0 ? null : new Key(bytes);
     }
 

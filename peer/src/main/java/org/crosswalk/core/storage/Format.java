@@ -8,6 +8,9 @@ public final class Format {
     /** How many changes of records there have been since {@link #EARLIEST_IN_PLACE}. A new store needs none of them. */
     public static final int MIGRATIONS = 2;
 
+    /** The same edits may give other rows since this format, so those of an earlier store are derived again, in place. */
+    public static final int LAST_CHANGE_OF_MEANING = 12;
+
     /** A store of this format or a later one is migrated in place, and its peer goes on where it stopped. */
     public static final int EARLIEST_IN_PLACE = 10;
 

@@ -7,6 +7,7 @@ public enum Space {
     COUNTER('c'),
     META('m'),
     MIGRATED_UP_TO('#'),
+    RESTEPPED_UP_TO('|'),
     LOG('l'),
     REQUEST('q'),
     SIGNATURE('A'),

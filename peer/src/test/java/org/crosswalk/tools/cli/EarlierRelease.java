@@ -44,6 +44,11 @@ enum EarlierRelease {
         return unpack(commit + "-unfinished.zip", folder);
     }
 
+    /** What {@code make-wrong.sh} has entered, for format 11 alone. */
+    Site unpackWrong(Path folder) throws IOException {
+        return unpack(commit + "-wrong.zip", folder);
+    }
+
     /** Gives the peers free ports. */
     private static Site unpack(String name, Path folder) throws IOException {
         try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
@@ -57,7 +62,7 @@ enum EarlierRelease {
                 if (path.endsWith("peer.toml")) {
                     Files.writeString(
                             path,
-                            Pattern.compile(":\\d{5}")
+                            Pattern.compile(":\\d{4,5}")
                                     .matcher(Files.readString(path))
                                     .replaceAll(_ -> ":" + TestNetwork.freePort()));
                 }
