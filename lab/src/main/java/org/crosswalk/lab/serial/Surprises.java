@@ -19,7 +19,7 @@ import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
 
-/** Counts and prints what changes of definition do that their user might not expect. None of it fails a run. */
+/** Finds what changes of definition do that their user might not expect. */
 record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) implements FreshEngines.Redefinition {
     /** These should leave all tables as they are. */
     private static final Set<Editions.Kind> IDLE =
@@ -34,7 +34,9 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
         PLAIN.apply(bench, next);
         Editions.Kind kind = kindAt.get(edition.stamp());
         if (IDLE.contains(kind)) {
-            note(kind + " changed tables", before, rows(bench, next, staying));
+            Contrast.of(kind + " changed tables", before, rows(bench, next, staying)).ifPresent(difference -> {
+                throw new AssertionError(difference);
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.editions;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
@@ -52,6 +53,26 @@ class KeptRowsTest {
 
         assertThat(pausedAndPutBack().apply(wider).delete("north", "exam", "e2").exams("south"))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("only the mappings to other peers end when their source takes the edition")
+    void soDoesWhatAMappingWithinAPeerGaveBeforeThatHadTheEdition() {
+        Story story = new Story(OUT, "mapping within: north.exam(id: e) -> north.visit(id: e).")
+                .without("north")
+                .applyKeepingRows(OUT)
+                .put("north", "exam", "e1", "A");
+
+        assertThat(story.catchUp("north").host("north").read().rows("visit")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("a recovery asks nobody beyond for the rows of a retired neighbour")
+    void thoseBeyondAnEmptyDiskStayToo() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A");
+        story.retire("north").host("south").wipe();
+
+        assertThat(story.applyKeepingRows(ON).exams("west")).isEqualTo("e1 A");
     }
 
     private static Story pausedAndPutBack() {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.formats;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -266,6 +267,24 @@ class ConversionTest {
     @Test
     void norDoesTheRowOfAnUpdateThatIsHeldFurtherOn() throws IOException {
         noRowChangesWhenACampusIsRetiredWithItsRows("north");
+    }
+
+    @Test
+    void aLaptopThatWasRetiredBeforeTheUpgradeBringsItsRowsWhenItIsPutBack() throws IOException {
+        assertThat(rowsWithTheLaptopPutBack()).contains("north.exam[5, 'LAW2', 5]");
+    }
+
+    @Test
+    @ExpectedToFail("to this release its mappings are new, so its old corrections find no row, and are listed as orphans")
+    void andItsCorrections() throws IOException {
+        assertThat(rowsWithTheLaptopPutBack()).contains("north.exam[2, 'LAW1', 10]");
+    }
+
+    private static List<String> rowsWithTheLaptopPutBack() throws IOException {
+        Network back = latest.definition().after(without("laptop", latest.definition()), Edition.stampAfter(Tau.FIRST_NEW_CLOCK), false);
+        Cluster cluster = latest.converted(back, 0, new Observer() {});
+        connectAll(cluster);
+        return rows(cluster.hosts());
     }
 
     /** Returns the other campuses, which alone are started. */

@@ -88,8 +88,12 @@ final class OldNetwork {
     }
 
     Cluster converted(long seed, Observer observer) throws IOException {
+        return converted(definition(), seed, observer);
+    }
+
+    Cluster converted(Network network, long seed, Observer observer) throws IOException {
         byte[] key = Credentials.of(folder.resolve("network"), "north").networkKey();
-        Cluster cluster = new Cluster(definition(), seed, key, Timing.USUAL, observer);
+        Cluster cluster = new Cluster(network, seed, key, Timing.USUAL, observer);
         cluster.hosts().forEach(host -> host.upgrade(disk(host.name())));
         return cluster;
     }

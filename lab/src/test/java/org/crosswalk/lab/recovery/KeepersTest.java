@@ -1,5 +1,6 @@
 package org.crosswalk.lab.recovery;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.lab.sequential.Log;
@@ -209,5 +210,22 @@ class KeepersTest {
         net.start("laptop");
 
         assertThat(net.count("north", "room")).isEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail("a recovery takes no rows until every neighbour has given its log back, and a link holds only 256 KiB")
+    void aLaptopWithManyRowsNeedOnlyComeOnlineOnce() {
+        Exams net = new Exams("laptop>north north>south");
+        net.enter("laptop", "exam", 6_000);
+        net.cluster.runUntilQuiet();
+        net.host("south").kill();
+        net.host("north").wipe();
+        net.host("north").start();
+        net.cluster.runFor(30_000);
+
+        net.host("laptop").kill();
+        net.start("south");
+
+        assertThat(net.host("north").engine().status().waitingFor()).isEmpty();
     }
 }

@@ -1,5 +1,7 @@
 package org.crosswalk.lab.recovery;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,8 +17,9 @@ import org.junit.jupiter.api.Test;
 class TwoHistoriesTest {
     private final Exams net = new Exams("north>south south>west");
 
-    @Test
-    void aPeerThatGoesBackUnnoticedWithItsOnlyNeighbourGetsItsLogFromBeyond() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPeerThatGoesBackUnnoticedWithItsOnlyNeighbourGetsItsLogFromBeyond(boolean reopensAsAProcessDoes) {
         net.enter("north", "exam", 1);
         net.cluster.runUntilQuiet();
         MemoryStore north = net.host("north").disk().copy();
@@ -26,7 +29,13 @@ class TwoHistoriesTest {
 
         net.host("north").restore(north);
         net.host("south").restore(south);
-        net.start("north", "south");
+        net.cluster.startAll();
+        if (reopensAsAProcessDoes) {
+            net.cluster.runUntil(() -> net.host("north").core().isRecovering(), 10_000);
+            net.host("north").kill();
+            net.cluster.runFor(1_000);
+        }
+        net.start("north");
 
         assertThat(net.staying()).map(peer -> net.count(peer, "exam")).containsOnly(6);
     }

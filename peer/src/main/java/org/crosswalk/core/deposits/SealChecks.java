@@ -16,8 +16,10 @@ public final class SealChecks {
 
     // By neighbour, and of one connection.
     private final BitSet asked = new BitSet();
-    private final BitSet answered = new BitSet();
     private final BitSet owed = new BitSet();
+
+    /** One that finds itself to be old hangs up, and answers on its next connection. */
+    private final BitSet awaited = new BitSet();
 
     private boolean isOldCopy;
 
@@ -27,16 +29,18 @@ public final class SealChecks {
         this.neighbours = neighbours;
     }
 
-    /** Returns whether the neighbour has answered, or has left again. One that lacks the seal first asks for its log. */
+    /** Returns whether the neighbour has answered, or has left before it could be asked. One that lacks the seal first asks for its log. */
     public boolean check(Neighbour neighbour, Tau seal) {
-        if (!neighbour.isGreeted() || !neighbour.isAwaited() || seal.isNone()) {
-            return true;
-        }
-        if (!asked.get(neighbour.index())) {
+        if (neighbour.isGreeted() && neighbour.isAwaited() && seal.isSome() && !asked.get(neighbour.index())) {
             asked.set(neighbour.index());
+            awaited.set(neighbour.index());
             DepositSection.CHECK_SEAL.sayTo(neighbour).tau(seal);
         }
-        return answered.get(neighbour.index());
+        return !awaits(neighbour);
+    }
+
+    public boolean awaits(Neighbour neighbour) {
+        return awaited.get(neighbour.index());
     }
 
     void readCheck(Neighbour asker, Tau seal) {
@@ -45,7 +49,7 @@ public final class SealChecks {
     }
 
     void readAnswer(Neighbour neighbour) {
-        answered.set(neighbour.index());
+        awaited.clear(neighbour.index());
     }
 
     void send() {
@@ -60,6 +64,7 @@ public final class SealChecks {
     }
 
     void disconnected(Neighbour neighbour) {
-        List.of(asked, answered, owed).forEach(each -> each.clear(neighbour.index()));
+        asked.clear(neighbour.index());
+owed.clear(neighbour.index());
     }
 }

@@ -50,6 +50,11 @@ final class Jobs {
     /** The own transactions whose first slice is still to come, with its steps. */
     private final Map<Job, Integer> answered = new LinkedHashMap<>();
 
+    private Tau editionWave = Tau.NONE;
+
+    /** The waves that had jobs when that began. */
+    private Set<Tau> outlasting = Set.of();
+
     Jobs(Core core) {
         this.core = core;
         outboxes = core.delivery.outboxes;
@@ -312,7 +317,7 @@ final class Jobs {
         }
         Map<Tau, List<Change>> ofWaves = changes.stream()
                 .collect(Collectors.groupingBy(
-                        change -> byWave.containsKey(change.tau.txn()) ? change.tau.txn() : cause.wave(),
+                        change -> waveOf(change, cause),
                         TreeMap::new,
                         Collectors.toList()));
         ofWaves.forEach((wave, some) -> {
@@ -325,6 +330,21 @@ final class Jobs {
             }
         });
         return ofWaves.getOrDefault(cause.wave(), List.of());
+    }
+
+    /** A transaction's job that has outlasted a change of definition runs its speakers on through that. */
+    private Tau waveOf(Change change, Cause cause) {
+        boolean isOfLaterEdition = change.tau.isEdition() && cause.wave().isBefore(change.tau) && outlasting.contains(cause.wave());
+        Tau wave = isOfLaterEdition ? editionWave : change.tau.txn();
+        return byWave.containsKey(wave) ? wave : cause.wave();
+    }
+
+    /** Before the first wave of an edition is fired. */
+    void beginEdition(Tau wave) {
+        if (editionWave.isNone()) {
+            editionWave = wave;
+            outlasting = Set.copyOf(byWave.keySet());
+        }
     }
 
     private void keepRewrites(Link link, Slice slice, Cause cause, List<Change> changes) {

@@ -174,6 +174,7 @@ final class Uptake {
     private void runWave(List<Link> retired, List<Change> own, List<Key> speakers) {
         Tau wave = core.clock.forEdition();
         Debt root = core.delivery.outboxes.newRoot(wave);
+        core.jobs.beginEdition(wave);
 
         for (Link link : retired) {
             core.delivery.close(link);

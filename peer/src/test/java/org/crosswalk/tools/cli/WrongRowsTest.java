@@ -21,7 +21,7 @@ class WrongRowsTest {
 
             assertThat(site.rows("south", "SELECT * FROM exam")).isEqualTo("[[2,7]]");
             assertThat(site.rows("west", "SELECT * FROM exam")).isEqualTo("[[2,8]]");
-            assertThat(run(0, "history", site.net(), "west", "exam", "id=1")).contains("XXX");
+            assertThat(run(0, "history", site.net(), "west", "exam", "id=1")).contains("delete grade 5");
         } finally {
             site.down();
         }

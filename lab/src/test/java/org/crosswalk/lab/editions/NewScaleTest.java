@@ -1,0 +1,41 @@
+package org.crosswalk.lab.editions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.lab.editions.Story.copy;
+
+import java.util.stream.IntStream;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Step;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Readers see what a change does at one source in one step. */
+class NewScaleTest {
+    private static final String STARRED = "mapping north_west: north.exam(id: e, grade: g, name: n) -> west.exam(id: e, grade: %s, name: n).";
+
+    @Test
+    void alsoWhileALargeTransactionIsOnItsWayOut() {
+        int exams = 6_000;
+        Story story = new Story(copy("north", "west"));
+        story.commit("north", sheet(story, exams, "ada")).settle();
+        long step = story.host("west").engine().lastStep();
+
+        story.commit("north", sheet(story, exams / 2, "bo")).apply(STARRED.formatted("g || '*'"));
+
+        assertThat(story.host("west").engine().steps(step + 1, 1).orElseThrow()).map(Step::size).containsExactly((long) exams);
+    }
+
+    @Test
+    @ExpectedToFail("the new text's claim carries the held regrade, so readers fall back on the old text's")
+    void alsoInARowWhoseRegradeIsHeld() {
+        Story story = new Story(copy("north", "west")).put("north", "exam", "e1", "A").grade("north", "e1", "BAD");
+
+        story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"));
+
+        assertThat(story.exams("west")).isIn("e1 A*", "e1 NULL");
+    }
+
+    private static Edit[] sheet(Story story, int exams, String name) {
+        return IntStream.range(0, exams).mapToObj(i -> story.upsert("north", "exam", "e" + i, "A", name)).toArray(Edit[]::new);
+    }
+}
