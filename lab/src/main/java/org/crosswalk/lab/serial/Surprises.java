@@ -34,9 +34,10 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
         PLAIN.apply(bench, next);
         Editions.Kind kind = kindAt.get(edition.stamp());
         if (IDLE.contains(kind)) {
-            Contrast.of(kind + " changed tables", before, rows(bench, next, staying)).ifPresent(difference -> {
-                throw new AssertionError(difference);
-            });
+            Contrast.of(kind + " changed tables", before, rows(bench, next, staying))
+                    .ifPresent(difference -> {
+                        throw new AssertionError(difference);
+                    });
         }
     }
 

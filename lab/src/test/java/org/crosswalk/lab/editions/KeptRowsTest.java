@@ -1,6 +1,5 @@
 package org.crosswalk.lab.editions;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
@@ -11,6 +10,7 @@ import org.crosswalk.model.api.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --keep-rows}, what has come stays as it is. */
 class KeptRowsTest {

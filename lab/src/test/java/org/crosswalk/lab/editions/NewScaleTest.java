@@ -11,7 +11,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers see what a change does at one source in one step. */
 class NewScaleTest {
-    private static final String STARRED = "mapping north_west: north.exam(id: e, grade: g, name: n) -> west.exam(id: e, grade: %s, name: n).";
+    private static final String STARRED =
+            "mapping north_west: north.exam(id: e, grade: g, name: n) -> west.exam(id: e, grade: %s, name: n).";
 
     @Test
     void alsoWhileALargeTransactionIsOnItsWayOut() {
@@ -22,13 +23,16 @@ class NewScaleTest {
 
         story.commit("north", sheet(story, exams / 2, "bo")).apply(STARRED.formatted("g || '*'"));
 
-        assertThat(story.host("west").engine().steps(step + 1, 1).orElseThrow()).map(Step::size).containsExactly((long) exams);
+        assertThat(story.host("west").engine().steps(step + 1, 1).orElseThrow())
+                .map(Step::size)
+                .containsExactly((long) exams);
     }
 
     @Test
     @ExpectedToFail("the new text's claim carries the held regrade, so readers fall back on the old text's")
     void alsoInARowWhoseRegradeIsHeld() {
-        Story story = new Story(copy("north", "west")).put("north", "exam", "e1", "A").grade("north", "e1", "BAD");
+        Story story =
+                new Story(copy("north", "west")).put("north", "exam", "e1", "A").grade("north", "e1", "BAD");
 
         story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"));
 
@@ -36,6 +40,8 @@ class NewScaleTest {
     }
 
     private static Edit[] sheet(Story story, int exams, String name) {
-        return IntStream.range(0, exams).mapToObj(i -> story.upsert("north", "exam", "e" + i, "A", name)).toArray(Edit[]::new);
+        return IntStream.range(0, exams)
+                .mapToObj(i -> story.upsert("north", "exam", "e" + i, "A", name))
+                .toArray(Edit[]::new);
     }
 }

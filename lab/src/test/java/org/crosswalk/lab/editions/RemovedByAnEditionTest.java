@@ -225,4 +225,14 @@ class RemovedByAnEditionTest {
         assertThat(story.exams("south")).isEqualTo("e1 B");
         assertThat(story.heardBy("south")).doesNotContain("SECRET");
     }
+
+    @Test
+    void rowsAreCountedAlthoughAnotherMappingStaysBetweenTheirTables() {
+        Story story = new Story(
+                        copy("north", "south", "n = 'ada'"),
+                        copy("north", "south", "n = 'bo'").replace("north_south", "others"))
+                .put("north", "exam", "e1", "A", "ada");
+
+        assertThat(story.dependentExams("south", "north_south").rows()).isEqualTo(1);
+    }
 }

@@ -1,6 +1,5 @@
 package org.crosswalk.lab.formats;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The data folders that earlier releases wrote, upgraded in virtual time. {@code make-edits.sh} tells what was entered. */
 class ConversionTest {
@@ -275,13 +275,15 @@ class ConversionTest {
     }
 
     @Test
-    @ExpectedToFail("to this release its mappings are new, so its old corrections find no row, and are listed as orphans")
+    @ExpectedToFail(
+            "to this release its mappings are new, so its old corrections find no row, and are listed as orphans")
     void andItsCorrections() throws IOException {
         assertThat(rowsWithTheLaptopPutBack()).contains("north.exam[2, 'LAW1', 10]");
     }
 
     private static List<String> rowsWithTheLaptopPutBack() throws IOException {
-        Network back = latest.definition().after(without("laptop", latest.definition()), Edition.stampAfter(Tau.FIRST_NEW_CLOCK), false);
+        Network back = latest.definition()
+                .after(without("laptop", latest.definition()), Edition.stampAfter(Tau.FIRST_NEW_CLOCK), false);
         Cluster cluster = latest.converted(back, 0, new Observer() {});
         connectAll(cluster);
         return rows(cluster.hosts());

@@ -1,6 +1,5 @@
 package org.crosswalk.lab.recovery;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.lab.sequential.Log;
@@ -8,6 +7,7 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction counts as kept only while a neighbour has it on its present disk, and whoever has it gives it back. */
 class KeepersTest {
@@ -213,7 +213,8 @@ class KeepersTest {
     }
 
     @Test
-    @ExpectedToFail("a recovery takes no rows until every neighbour has given its log back, and a link holds only 256 KiB")
+    @ExpectedToFail(
+            "a recovery takes no rows until every neighbour has given its log back, and a link holds only 256 KiB")
     void aLaptopWithManyRowsNeedOnlyComeOnlineOnce() {
         Exams net = new Exams("laptop>north north>south");
         net.enter("laptop", "exam", 6_000);

@@ -1,7 +1,5 @@
 package org.crosswalk.lab.recovery;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +10,8 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What was entered after a backup or a snapshot is kept, next to what is entered once that has been put back. */
 class TwoHistoriesTest {

@@ -65,6 +65,6 @@ public final class SealChecks {
 
     void disconnected(Neighbour neighbour) {
         asked.clear(neighbour.index());
-owed.clear(neighbour.index());
+        owed.clear(neighbour.index());
     }
 }

@@ -316,10 +316,7 @@ final class Jobs {
             return changes;
         }
         Map<Tau, List<Change>> ofWaves = changes.stream()
-                .collect(Collectors.groupingBy(
-                        change -> waveOf(change, cause),
-                        TreeMap::new,
-                        Collectors.toList()));
+                .collect(Collectors.groupingBy(change -> waveOf(change, cause), TreeMap::new, Collectors.toList()));
         ofWaves.forEach((wave, some) -> {
             if (wave.equals(cause.wave())) {
                 send(link, cause, rests, some);
@@ -334,7 +331,8 @@ final class Jobs {
 
     /** A transaction's job that has outlasted a change of definition runs its speakers on through that. */
     private Tau waveOf(Change change, Cause cause) {
-        boolean isOfLaterEdition = change.tau.isEdition() && cause.wave().isBefore(change.tau) && outlasting.contains(cause.wave());
+        boolean isOfLaterEdition =
+                change.tau.isEdition() && cause.wave().isBefore(change.tau) && outlasting.contains(cause.wave());
         Tau wave = isOfLaterEdition ? editionWave : change.tau.txn();
         return byWave.containsKey(wave) ? wave : cause.wave();
     }

@@ -1,13 +1,11 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
-import java.util.Set;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
-import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Decoder;
@@ -77,7 +75,9 @@ final class Restepping {
     }
 
     private List<Key> page(Rel rel, @Nullable Key after) {
-        return core.rows.page(rel, after, ROWS_OF_A_PAGE).stream().map(row -> row.id).toList();
+        return core.rows.page(rel, after, ROWS_OF_A_PAGE).stream()
+                .map(row -> row.id)
+                .toList();
     }
 
     private void step(List<Key> speakers) {

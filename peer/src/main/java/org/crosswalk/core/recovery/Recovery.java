@@ -143,7 +143,8 @@ public final class Recovery {
     private boolean waitsFor(Link link) {
         return switch (phase) {
             case COLLECTING, STANDING_IN, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
-            case GATHERING -> !supplies.hasAllFrom(link) || !isListed(link) || delivery.deposits.sealChecks.awaits(link);
+            case GATHERING ->
+                !supplies.hasAllFrom(link) || !isListed(link) || delivery.deposits.sealChecks.awaits(link);
             case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link) || delivery.deposits.awaitsLogFrom(link);
             case READY -> false;
         };
