@@ -26,7 +26,11 @@ crosswalk apply
 sql north "DELETE FROM exam"
 rm network/mappings/north.map
 crosswalk apply --drop-rows
-crosswalk wait
+
+# South's exam gets a new key and is then deleted. Today both ends are sent in another form.
+sql south "INSERT INTO exam VALUES (3, 1)"
+sql south "UPDATE exam SET id = 4 WHERE id = 3"
+sql south "DELETE FROM exam WHERE id = 4"
 crosswalk sql west "SELECT * FROM exam"
 
 "$checkout/bin/crosswalk" down --data data

@@ -107,6 +107,11 @@ public record Said(
 
     /** Gives the events that lead from this to the next. The births that are {@code dead} were deleted at their origin. */
     public void changeTo(Said next, Stamps dead, Sink sink) {
+        changeTo(next, dead, false, sink);
+    }
+
+    /** Events are not stored where they are sent, but worked out again to take them back. So this is part of the format. */
+    public void changeTo(Said next, Stamps dead, boolean asInFormat11, Sink sink) {
         Map<Object, Given> old = claims.isEmpty() ? Map.of() : new LinkedHashMap<>();
         for (Given given : differingFrom(next)) {
             old.put(given.identity(), given);
@@ -125,13 +130,17 @@ public record Said(
         Map<Object, Tau> known = old.isEmpty() ? Map.of() : startsByClaim();
         for (Given was : old.values()) {
             Claim claim = was.claim();
-            boolean isDeleted = claim.latest().isSome() && dead.has(claim.birth());
+            boolean isDeleted = claim.latest().isSome()
+                    && dead.has(claim.birth())
+                    && (!asInFormat11 || claim.root().equals(claim.birth().txn()));
             sink.accept(
                     was,
                     State.END,
                     was.isCounted()
                             ? Claim.patch(known.getOrDefault(was.identity(), Tau.NONE), 0, Claim.NOTHING.cells())
-                            : !isDeleted && next.givesElsewhere(was) ? claim.movedAway() : claim.ended(isDeleted));
+                            : !isDeleted && !asInFormat11 && next.givesElsewhere(was)
+                                    ? claim.movedAway()
+                                    : claim.ended(isDeleted));
         }
         for (Given erasure : next.erasures) {
             if (!erasures.contains(erasure)) {

@@ -119,7 +119,7 @@ final class Rerun {
         said = said.after(last, now);
         Saying saying = said.claims().size() == last.claims().size() && said.equals(last)
                 ? null
-                : new Saying(now, said, step.dead(), null);
+                : new Saying(now, said, step.dead(), null, false);
         Saying same = stored != null && stored.tau().equals(now) ? stored : null;
         if (now.isAfter(horizon) && !events(saying, made.getLast()).equals(events(same, old.get(unconfirmed - 1)))) {
             stoppedAt = now;
@@ -200,7 +200,12 @@ final class Rerun {
             boolean stands = Objects.equals(before, after);
             if (before != null) {
                 before.emit(old.get(was - 2), -1, sink);
-                rewritten += stands ? 0 : 1;
+                rewritten += stands
+                                || (after != null
+                                        && before.isOfFormat11()
+                                        && before.said().equals(after.said()))
+                        ? 0
+                        : 1;
             }
             if (after == null) {
                 replay.sayings.delete(speaker, side, tau);

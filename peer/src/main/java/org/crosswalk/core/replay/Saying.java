@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dead the births whose ends then said that they were deleted at their origin
  * @param seam mostly null. If a rewrite has stopped just before this saying: what its events were sent as a difference from
+ * @param isOfFormat11 it was stored by that format or an earlier one, and must be taken back or repeated just as it was sent then
  */
-record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
-    static final Saying NONE = new Saying(Tau.NONE, Said.NOTHING, Stamps.NONE, null);
+record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam, boolean isOfFormat11) {
+    /** Added to the stored number of dead births. */
+    private static final int AFTER_FORMAT_11 = 64;
+
+    static final Saying NONE = new Saying(Tau.NONE, Said.NOTHING, Stamps.NONE, null, false);
 
     /** Gives each peer the events that lead here from an earlier one, or with -1 their retractions. They happen one round later. */
     void emit(Saying earlier, int sign, BiConsumer<Integer, Change> sink) {
-        base(earlier).changeTo(said, dead, (given, kind, body) -> {
+        base(earlier).changeTo(said, dead, isOfFormat11, (given, kind, body) -> {
             boolean ends = kind == State.END;
             if (tau.isEdition()
                     && (kind == State.START || kind == State.CHANGE)
@@ -50,7 +54,7 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
 
     /** With the events that it has after this one, whatever comes to lie before it. */
     Saying cutFrom(Saying earlier) {
-        return new Saying(tau, said, dead, base(earlier));
+        return new Saying(tau, said, dead, base(earlier), isOfFormat11);
     }
 
     /** What is left of it at a later tau. */
@@ -65,7 +69,8 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
     }
 
     Encoder write(LongTexts texts) {
-        Encoder out = new Encoder(32 + 128 * said.claims().size()).number(dead.size());
+        Encoder out =
+                new Encoder(32 + 128 * said.claims().size()).number(dead.size() + (isOfFormat11 ? 0 : AFTER_FORMAT_11));
         out.texts = texts;
         for (int i = 0; i < dead.size(); i++) {
             out.tau(dead.get(i));
@@ -76,9 +81,12 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam) {
 
     static Saying read(Tau tau, Decoder in) {
         Stamps dead = Stamps.NONE;
-        for (int left = in.count(); left > 0; left--) {
+        int head = in.integer();
+        boolean isOfFormat11 = head < AFTER_FORMAT_11;
+        for (int left = in.within(isOfFormat11 ? head : head - AFTER_FORMAT_11); left > 0; left--) {
             dead = dead.with(Stamps.of(in.tau()));
         }
-        return new Saying(tau, Said.read(in, tau.txn()), dead, in.hasMore() ? Said.read(in, tau.txn()) : null);
+        return new Saying(
+                tau, Said.read(in, tau.txn()), dead, in.hasMore() ? Said.read(in, tau.txn()) : null, isOfFormat11);
     }
 }

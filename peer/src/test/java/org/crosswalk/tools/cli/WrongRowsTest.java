@@ -5,6 +5,14 @@ import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.process.NativeLibraries;
+import org.crosswalk.host.rocks.RocksStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,5 +33,34 @@ class WrongRowsTest {
         } finally {
             site.down();
         }
+    }
+
+    /** A recovery sends only what its neighbours lack, so any event that the upgrade had left in its old form would be replaced now. */
+    @Test
+    void itLeavesTheEventsThatARecoveryWouldSend(@TempDir Path folder) throws IOException {
+        Site site = EarlierRelease.FORMAT_11.unpackWrong(folder);
+        List<String> upgraded = rowsOfWestAtRest(site);
+
+        PrivateFiles.deleteAll(site.data().resolve("south"));
+
+        assertThat(rowsOfWestAtRest(site)).isEqualTo(upgraded).isNotEmpty();
+    }
+
+    private static List<String> rowsOfWestAtRest(Site site) throws IOException {
+        try {
+            site.up();
+            site.settle();
+        } finally {
+            site.down();
+        }
+        List<String> records = new ArrayList<>();
+        NativeLibraries.load();
+        try (RocksStore store = RocksStore.open(site.data().resolve("west/store"))) {
+            new Batch(store)
+                    .forEach(
+                            Space.ROW.key(),
+                            (_, record) -> records.add(HexFormat.of().formatHex(record)));
+        }
+        return records;
     }
 }
