@@ -202,15 +202,28 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
 
     /**
      * Makes a store in a new folder that holds this one as it is now. It flushes, so the copy needs no log, and it links
-     * files where it can, so it is quick.
+     * files where it can, so it is quick. It fails unless the copy opens with all that had been written.
      */
     public void copyTo(Path folder) {
         try (Checkpoint checkpoint = Checkpoint.create(db);
                 NativePath parent = new NativePath(folder.toAbsolutePath().resolveSibling(""))) {
-            checkpoint.createCheckpoint(
-                    parent.path().resolve(folder.getFileName()).toString());
+            String copy = parent.path().resolve(folder.getFileName()).toString();
+            long lastWritten = PackedBatch.number(db.get(PackedBatch.NUMBER_KEY));
+            checkpoint.createCheckpoint(copy);
+            requireCopyHas(copy, lastWritten);
         } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
+        }
+    }
+
+    /** An open store never reads its MANIFEST, the list of its files. RocksDB takes some damage to that for a torn end, and drops the rest. */
+    private void requireCopyHas(String copy, long batch) {
+        try (RocksDB found = RocksDB.openReadOnly(tuning.options, copy)) {
+            if (lastFlushed(found, tuning) < batch) {
+                throw StoreException.ofCopy(new IOException("it lacks the latest writes"));
+            }
+        } catch (RocksDBException e) {
+            throw StoreException.ofCopy(e);
         }
     }
 

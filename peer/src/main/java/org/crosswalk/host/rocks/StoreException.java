@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** The store cannot go on. It has to be closed, and may then be opened again. */
+/** The store has failed. Unless that was in making a copy, it has to be closed, and may then be opened again. */
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -32,6 +32,17 @@ public final class StoreException extends RuntimeException {
 
     static StoreException lostWrites() {
         return damaged(new IOException("its log has lost writes that were synced"));
+    }
+
+    /** The open store is still whole, and may have the only copy of some edits, so it is not to be closed for this. */
+    static StoreException ofCopy(Exception cause) {
+        return new StoreException(
+                "no backup was made, since a copy of the store does not open whole (" + cause.getMessage()
+                        + "). If this repeats, the store is damaged. Keep the peer running until its status has"
+                        + " nothing on one disk. Then stop it, move its data folder away and start it again;"
+                        + " it recovers from its neighbours. If it has none, export its tables first",
+                cause,
+                false);
     }
 
     static StoreException damaged(Exception cause) {

@@ -85,6 +85,35 @@ class DamagedFilesTest {
         assertThat(refused).isBetween(1, TRIES - 1);
     }
 
+    @Test
+    void aCopyIsWholeOrRefusedIfTheListOfFilesIsDamagedUnderAnOpenStore() throws IOException {
+        Path live = folder.resolve("live");
+        int refused = 0;
+        try (RocksStore store = RocksStore.open(live)) {
+            for (int flush = 0; flush < 2; flush++) {
+                fill(store, store::sync);
+                store.copyTo(folder.resolve("flushed " + flush));
+            }
+            Path manifest =
+                    live.resolve(Files.readString(live.resolve("CURRENT")).strip());
+            byte[] whole = Files.readAllBytes(manifest);
+            for (int at = 0; at < whole.length; at++) {
+                byte[] flipped = whole.clone();
+                flipped[at] ^= 0x20;
+                Files.write(manifest, flipped);
+                Path copy = folder.resolve("copy " + at);
+                if (catchThrowable(() -> store.copyTo(copy)) instanceof StoreException failure) {
+                    assertThat(failure).hasMessageContaining("no backup was made");
+                    assertThat(failure.isDamage()).as("the peer stops").isFalse();
+                    refused++;
+                } else {
+                    assertThat(contents(copy)).as("byte %d", at).isEqualTo(written);
+                }
+            }
+        }
+        assertThat(refused).isPositive();
+    }
+
     /** Some batches are flushed, and the log has others, synced in both ways. */
     private Map<String, byte[]> filesOfAStore() throws IOException {
         Path live = folder.resolve("live");
