@@ -216,6 +216,10 @@ final class Story implements Observer {
         return this;
     }
 
+    Network network() {
+        return network;
+    }
+
     Cluster cluster() {
         return cluster;
     }

@@ -319,9 +319,9 @@ public final class Delivery {
                 && (!isHeard || (link.window.unanswered() == 0 && !link.hasBacklog()));
     }
 
-    /** The neighbours that have not yet been there with the last edition that changed a mapping between the two. */
+    /** The neighbours that have not yet been there with the last edition that changed a mapping between the two, or have lost one. */
     public List<String> behind() {
-        return names(link -> !link.isClosed && link.heardEdition.isBefore(link.edition));
+        return names(link -> !link.isClosed && (link.isOutdated || link.heardEdition.isBefore(link.edition)));
     }
 
     /** Those that have been there with a later one. */

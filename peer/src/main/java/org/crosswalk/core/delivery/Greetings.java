@@ -5,6 +5,7 @@ import java.util.List;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Findings;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
@@ -13,6 +14,7 @@ import org.crosswalk.model.value.Tau;
 final class Greetings {
     private final int self;
     private final long firstDefinition;
+    private final Tau ownEdition;
     private final Batch batch;
     private final Meta meta;
     private final Pages pages;
@@ -32,6 +34,7 @@ final class Greetings {
             Delivery.Taker taker) {
         self = plan.self;
         firstDefinition = plan.atlas.numbers.firstFingerprint();
+        ownEdition = Findings.of(plan.network).lastEditionFor(plan.peers.get(self));
         this.batch = batch;
         this.meta = meta;
         this.pages = pages;
@@ -67,6 +70,8 @@ final class Greetings {
         return new Hello(
                 firstDefinition,
                 link.edition,
+                ownEdition,
+                link.heardOwnEdition,
                 meta.life,
                 meta.run,
                 meta.version(),
@@ -81,10 +86,7 @@ final class Greetings {
     }
 
     void take(Link link, Hello hello, long nowMs) {
-        Tau edition = hello.firstDefinition() == firstDefinition ? hello.edition() : Tau.NEVER;
-        link.isChanged |= !edition.equals(link.heardEdition);
-        link.heardEdition = edition;
-        if (!edition.equals(link.edition)) {
+        if (!agreeOnEditions(link, hello)) {
             return;
         }
         meta.clock = Math.max(meta.clock, hello.clock());
@@ -131,6 +133,22 @@ final class Greetings {
         if (link.isRecovering) {
             pages.oweAll(link);
         }
+    }
+
+    /** Notes the neighbour's editions, and returns whether the two may talk. */
+    private boolean agreeOnEditions(Link link, Hello hello) {
+        boolean isUnknown = hello.firstDefinition() != firstDefinition
+                || hello.yourEdition().isAfter(ownEdition);
+        Tau edition = isUnknown ? Tau.NEVER : hello.edition();
+        link.isChanged |= !edition.equals(link.heardEdition);
+        link.heardEdition = edition;
+        link.isOutdated = hello.ownEdition().isBefore(link.heardOwnEdition);
+        if (link.isOutdated || !edition.equals(link.edition)) {
+            return false;
+        }
+        link.isChanged |= hello.ownEdition().isAfter(link.heardOwnEdition);
+        link.heardOwnEdition = hello.ownEdition();
+        return true;
     }
 
     /** An upgrade has done without a laptop that had made its repair already, with another copy of this disk. It may have read this life's hello first. */

@@ -9,6 +9,8 @@ import org.crosswalk.model.value.Tau;
  * The first frame of a connection. It is said again when its sender's life, or what it has put off, changes.
  *
  * @param firstDefinition its fingerprint. A peer that had missed a change before it was upgraded has another
+ * @param ownEdition the last that concerns the sender, whether or not it concerns this link
+ * @param yourEdition the latest that the addressee has ever named as that. An empty disk cannot know that its folder is outdated
  * @param serial with {@code run}, the state of the sender's disk. A hello answers messages, so an old copy must be known by it too
  * @param yourLife the addressee's life, as far as the sender knows
  * @param taken the last of that life's messages that the sender has taken
@@ -19,6 +21,8 @@ import org.crosswalk.model.value.Tau;
 record Hello(
         long firstDefinition,
         Tau edition,
+        Tau ownEdition,
+        Tau yourEdition,
         long life,
         long run,
         long serial,
@@ -40,6 +44,8 @@ record Hello(
                 .octet(KIND)
                 .fixed64(firstDefinition)
                 .tau(edition)
+                .tau(ownEdition)
+                .tau(yourEdition)
                 .number(life)
                 .number(run)
                 .number(serial)
@@ -57,6 +63,8 @@ record Hello(
     static Hello read(Decoder in) {
         return new Hello(
                 in.fixed64(),
+                in.tau(),
+                in.tau(),
                 in.tau(),
                 in.number(),
                 in.number(),

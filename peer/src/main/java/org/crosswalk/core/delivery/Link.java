@@ -75,6 +75,9 @@ public final class Link implements Neighbour {
     /** The edition that its last hello has named. */
     Tau heardEdition = Tau.NONE;
 
+    /** The latest {@link Hello#ownEdition} of any of its lives. */
+    Tau heardOwnEdition = Tau.NONE;
+
     boolean isChanged;
 
     // What is under way. What is stuck is only on disk.
@@ -113,6 +116,9 @@ public final class Link implements Neighbour {
     boolean isGreeted;
     boolean owesHello;
     public boolean isRecovering;
+
+    /** Its last hello came from a folder that lacks an edition which it has had. */
+    boolean isOutdated;
 
     /** Its link thread has said so since the last turn. */
     boolean isHeardBusy;
@@ -164,6 +170,8 @@ public final class Link implements Neighbour {
             heardRun = in.number();
             heardSerial = in.number();
             heardEdition = in.tau();
+            // Format 11 ends here.
+            heardOwnEdition = in.hasMore() ? in.tau() : Tau.NONE;
         }
     }
 
@@ -182,7 +190,8 @@ public final class Link implements Neighbour {
                         .number(sweepSeq)
                         .number(heardRun)
                         .number(heardSerial)
-                        .tau(heardEdition));
+                        .tau(heardEdition)
+                        .tau(heardOwnEdition));
     }
 
     /** Begins a section of this turn's frame. */

@@ -88,6 +88,10 @@ public final class OwnLog implements Entries {
         batch.setTau(LAST_REPAIR, wave);
     }
 
+    public static Tau lastRepair(Batch batch) {
+        return batch.tau(LAST_REPAIR);
+    }
+
     /** No seal names a transaction that was refused, so each seal can be checked against the log. */
     public static Tau lastWave(Batch batch, Meta meta) {
         return meta.lastStamp.equals(meta.lastLogged)

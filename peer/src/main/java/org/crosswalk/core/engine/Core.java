@@ -95,7 +95,8 @@ final class Core {
         Layers layers = new Layers(plan, batch, meta, replay, delivery, gate, visibility, holds);
         recovery = new Recovery(
                 layers,
-                new FormerNeighbours(layers, store, identity.released()),
+                new FormerNeighbours(
+                        layers, store, identity.released(), TakenEdition.missedByRecovery(plan, batch, meta)),
                 clock,
                 new RepairWorker(this),
                 legacy.apply(plan, batch));

@@ -1,10 +1,14 @@
 package org.crosswalk.core.engine;
 
+import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.deposits.OwnLog;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -61,6 +65,24 @@ record TakenEdition(Tau stamp, long fingerprint, List<List<String>> indexes) {
                 && network.editions().stream()
                         .anyMatch(edition -> edition.since().isAfter(taken.stamp)
                                 && !edition.peers().containsKey(peer));
+    }
+
+    /** The neighbours that the disk's last recovery did not know, since they came by earlier editions which it takes only now. */
+    static Set<String> missedByRecovery(Plan plan, Batch batch, Meta meta) {
+        Tau recovery = OwnLog.lastRepair(batch);
+        if (meta.isRecovering
+                || !(read(batch) instanceof TakenEdition taken)
+                || taken.stamp.isAtLeast(Tau.min(recovery, plan.network.since()))) {
+            return Set.of();
+        }
+        String peer = plan.peers.get(plan.self);
+        Network had = taken.among(plan.network);
+        Network due = plan.network.editions().stream()
+                .filter(edition -> edition.since().isBefore(recovery))
+                .reduce(had, (_, later) -> later);
+        return Sets.difference(
+                Atlas.of(due).numbers.linksOf(peer).keySet(),
+                Atlas.of(had).numbers.linksOf(peer).keySet());
     }
 
     /** This edition, which the network must have had. */

@@ -65,8 +65,12 @@ public record Findings(
     public boolean onlyAddLaptopsElsewhere(Network earlier, String peer) {
         return numbers.pasts().size() > of(earlier).numbers.pasts().size()
                 && continues(of(earlier))
-                && lastEditionForAll.isAtMost(earlier.since())
-                && numbers.linksOf(peer).values().stream().allMatch(earlier.since()::isAtLeast);
+                && lastEditionFor(peer).isAtMost(earlier.since());
+    }
+
+    /** The later ones only add laptops to other campuses. */
+    public Tau lastEditionFor(String peer) {
+        return numbers.linksOf(peer).values().stream().reduce(lastEditionForAll, Tau::max);
     }
 
     private static Findings find(List<EditionLine.Change> editions) {

@@ -23,7 +23,7 @@ import org.crosswalk.model.network.Network;
 /**
  * The neighbours whose mappings with this peer have all been dropped. Once the log is kept elsewhere they are <i>released</i>, and a
  * recovery goes on without them. It checks each when they next meet, and starts over with it if it has anything after all: a transaction
- * that the log lacks, or rows that were never taken back.
+ * that the log lacks, or rows that were never taken back. It does the same with those that it has missed, since its folder was outdated.
  */
 public final class FormerNeighbours {
     /** Where a neighbour stands with the latest recovery. It is stored by name, and outlasts a start-over. */
@@ -42,7 +42,7 @@ public final class FormerNeighbours {
     private final List<Link> unchecked = new ArrayList<>();
     private boolean hasFoundRows;
 
-    public FormerNeighbours(Layers layers, Store store, Set<String> released) {
+    public FormerNeighbours(Layers layers, Store store, Set<String> released, Set<String> missed) {
         this.store = store;
         batch = layers.batch();
         deposits = layers.delivery().deposits;
@@ -52,6 +52,8 @@ public final class FormerNeighbours {
             boolean isFormer = formers.contains(link.name());
             if (layers.meta().isRecovering && standing(link) != Standing.NEEDED) {
                 set(link, isFormer && released.contains(link.name()) ? Standing.UNCHECKED : Standing.USUAL);
+            } else if (missed.contains(link.name()) && !link.isClosed) {
+                set(link, Standing.UNCHECKED);
             }
             if (isFormer) {
                 link.markFormer();
