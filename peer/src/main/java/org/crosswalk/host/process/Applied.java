@@ -1,9 +1,12 @@
 package org.crosswalk.host.process;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,10 +89,6 @@ public record Applied(Path folder) {
 
     private CompiledFiles compiledFiles() {
         return new CompiledFiles(folder.resolve(".compiled"));
-    }
-
-    EarlierDefinitions past() throws IOException {
-        return record().past();
     }
 
     AppliedFile.Contents record() throws IOException {
@@ -179,17 +178,25 @@ public record Applied(Path folder) {
         if (digest().isEmpty() || !(keepsPast || isSame || isBundle())) {
             write(AppliedFile.Contents.first(sources));
         } else {
+            AppliedFile.Contents known = withBrought(now);
+            Sources last = known.editions().last();
             write(new AppliedFile.Contents(
-                    follow(now.editions(), sources, keepsRows),
-                    isSame ? now.past() : now.past().after(now.editions().last(), sources)));
+                    follow(known, sources, keepsRows),
+                    last.equals(sources) ? known.past() : known.past().after(last, sources)));
         }
     }
 
-    /** The editions that lead to these files: those that have come with them from another folder, and a new one if need be. */
-    private Editions follow(Editions own, Sources sources, boolean keepsRows) throws IOException {
-        Editions brought = new AppliedFile(travellingCopy()).read().editions();
-        Editions known = brought.continues(own) ? brought : own;
-        Network before = known.equals(own) ? network() : known.last().read();
+    /** The record with the further editions that have come with the files from another folder. */
+    private AppliedFile.Contents withBrought(AppliedFile.Contents own) throws IOException {
+        AppliedFile.Contents brought = new AppliedFile(travellingCopy()).read();
+        return brought.editions().continues(own.editions()) ? brought : own;
+    }
+
+    /** The editions that lead to these files: the known ones, and a new one if need be. */
+    private Editions follow(AppliedFile.Contents record, Sources sources, boolean keepsRows) throws IOException {
+        Editions known = record.editions();
+        Network before =
+                record.version().equals(version()) ? network() : known.last().read();
         if (sources.read().meansTheSameAs(before)) {
             return known.reworded(sources);
         } else if (isBundle()) {
@@ -306,21 +313,45 @@ public record Applied(Path folder) {
         }
     }
 
-    /** The refusals of {@code apply}, for the change from what is in force. */
+    /** The refusals of {@code apply}, for the change from what is in force. Editions from another folder were judged there, one by one. */
     public void requireSafe(DefinitionChange change) throws IOException {
+        AppliedFile.Contents own = record();
+        AppliedFile.Contents known = withBrought(own);
+        Network before = known.equals(own) ? network() : known.editions().network();
+        requireSafeStep(
+                known.equals(own) ? change : new DefinitionChange(before, change.after()), before, known.past());
+        if (!isBundle() && !change.after().meansTheSameAs(before)) {
+            requireNoneIsAhead(before);
+        }
+    }
+
+    /** A folder that is put back from an old copy would give out the numbers of its lost editions again. */
+    private void requireNoneIsAhead(Network network) throws IOException {
+        Map<String, Long> running = Clocks.ofEditions(folder, network);
+        // Read after the answers, since another command may be making an edition.
+        Editions known = withBrought(record()).editions();
+        Set<String> ahead =
+                Maps.filterValues(running, clock -> !known.has(clock)).keySet();
+        if (!ahead.isEmpty()) {
+            String furthest = Collections.max(ahead, Comparator.comparing(peer -> running.getOrDefault(peer, 0L)));
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since %1$s runs an edition that %2$s has not had; it may be an old copy. Replace its mappings/ and peers/,"
+                                    + " with the hidden file peers/.applied, by those of the folder that %1$s runs from. Run 'crosswalk apply', and then make this change again")
+                            .formatted(furthest, folder));
+        }
+    }
+
+    private static void requireSafeStep(DefinitionChange change, Network withEditions, EarlierDefinitions past) {
         change.requireSafeRights();
-        List<String> dangers = past().dangers(change);
+        List<String> dangers = past.dangers(change);
         if (!dangers.isEmpty()) {
             throw new IllegalArgumentException("this change of definition is unsafe, so nothing was changed:\n  "
                     + String.join("\n  ", dangers) + "\nUndo that, or add a new table instead.");
         }
         if (!change.before().peers().keySet().equals(change.after().peers().keySet())) {
-            Retirements.requireSafe(network(), change.after());
+            Retirements.requireSafe(withEditions, change.after());
         }
-        // A bundle may skip the editions that made it safe.
-        if (!isBundle()) {
-            Removals.requireKeptRowsStay(change);
-        }
+        Removals.requireKeptRowsStay(change);
     }
 
     boolean hasRunHere(String peer) {

@@ -154,6 +154,10 @@ record Editions(Sources last, List<Step> steps) {
                 && clocks().subList(0, other.steps.size()).equals(other.clocks());
     }
 
+    boolean has(long clock) {
+        return clock == 0 || clocks().contains(clock);
+    }
+
     private List<Long> clocks() {
         return steps.stream().map(Step::clock).toList();
     }

@@ -90,6 +90,48 @@ class AppliedEditionsTest {
         assertThat(inBundle.version()).isEqualTo(applied.version());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"south", "west"})
+    void aBundleMaySkipEditionsThatWouldBeUnsafeAsOne(String changed) throws IOException {
+        Bundle.write(folder, "west", bundle);
+        String schema = "peers/" + changed + "/schema.sql";
+        String first = Files.readString(folder.resolve(schema));
+        Files.writeString(folder.resolve(schema), first + "CREATE TABLE room (id INTEGER PRIMARY KEY);");
+        apply(false);
+        applyInBundle(schema);
+        for (String column : List.of("term TEXT NOT NULL DEFAULT 'spring'", "term TEXT NOT NULL")) {
+            Files.writeString(
+                    folder.resolve(schema), first + "CREATE TABLE room (id INTEGER PRIMARY KEY, " + column + ");");
+            requireSafe();
+            apply(false);
+        }
+
+        applyInBundle(schema);
+
+        assertThat(new Applied(bundle).record()).isEqualTo(applied.record());
+    }
+
+    @Test
+    void anEditOnTopOfBroughtEditionsIsStillJudged() throws IOException {
+        Bundle.write(folder, "west", bundle);
+        String schema = "peers/west/schema.sql";
+        String first = Files.readString(folder.resolve(schema));
+        Files.writeString(folder.resolve(schema), first + "CREATE TABLE room (id INTEGER PRIMARY KEY);");
+        apply(false);
+        Files.writeString(folder.resolve(schema), first);
+
+        assertThatThrownBy(() -> applyInBundle(schema)).hasMessageContaining("is unsafe");
+    }
+
+    private void applyInBundle(String file) throws IOException {
+        copy(file);
+        copy("peers/.applied");
+        Applied inBundle = new Applied(bundle);
+        inBundle.requireSafe(
+                new DefinitionChange(inBundle.network(), Sources.of(bundle).read()));
+        inBundle.replace(inBundle.digest(), Sources.of(bundle), false);
+    }
+
     @Test
     void aLostRecordComesBackFromItsCopy() throws IOException {
         network.students("west", "north");
