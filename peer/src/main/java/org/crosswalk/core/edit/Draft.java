@@ -10,6 +10,7 @@ import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,14 @@ final class Draft {
         return isNamed && !isDeleted && seen == null && base != null && base.own() == null;
     }
 
+    /** Whether its new key leaves it who it was: it is a parent's number, an id, or has come by a cascade. An exam that is given to another student is news. */
+    boolean isOnlyRenamed() {
+        return Arrays.stream(rel.key)
+                .allMatch(column -> !typed.get(column)
+                        || cascaded.get(column)
+                        || (!rel.isReference[column] && (rel.isParent || rel.naming() != null)));
+    }
+
     /** Whether it is one with others by its name, and has been given another. */
     boolean isParting() {
         return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());
@@ -141,6 +150,15 @@ final class Draft {
                 && values[column].equals(value)
                 && unhidden.values()[column].equals(value)
                 && (value instanceof Value.Null || base.winner(column).kind() == Cell.Kind.ENTERED);
+    }
+
+    /** Only an upsert may name a cell's placeholder and leave the real value that is there. */
+    void requireNoValueUnder(Map<Integer, Value> update) {
+        update.forEach((column, value) -> Editor.require(
+                !Unknown.BLANK.is(value) || !values[column].isReal(),
+                "would_not_show",
+                () -> rel.table.title() + "." + rel.table.columns().get(column).name()
+                        + " has a value, which a placeholder cannot replace"));
     }
 
     void requireValues() {

@@ -61,7 +61,11 @@ public final class EditRunner {
         switch (edit) {
             case Edit.Insert insert -> insert(rel, insert.cells());
             case Edit.Upsert upsert -> upsert(rel, upsert.cells());
-            case Edit.Update update -> update(existing(rel, update.key(), find(rel, update.key())), update.cells());
+            case Edit.Update update -> {
+                Draft draft = existing(rel, update.key(), find(rel, update.key()));
+                update(draft, update.cells());
+                draft.requireNoValueUnder(update.cells());
+            }
             case Edit.Delete delete -> {
                 actsOnlyOnExpected |= delete.isOnlyExpected();
                 delete(rel, delete.key());
@@ -215,6 +219,7 @@ public final class EditRunner {
         Value[] values = widen(rel, cells);
         permission.toInsert(rel, values, cells.keySet());
         requireFree(rel, values, null);
+        cells.keySet().forEach(column -> requireFillable(rel, column, values[column]));
         drafts.pinChildren(rel, values);
         Draft draft = drafts.add(rel, values);
         draft.isNamed = true;
@@ -229,6 +234,28 @@ public final class EditRunner {
                     "foreign_key",
                     () -> "two rows of " + reference.declared().parent() + " have the values that a new row refers to");
         }
+    }
+
+    private void requireFillable(Rel rel, int column, Value value) {
+        Editor.require(
+                !Unknown.canBeBound(value)
+                        || rel.mayBeUnknown[column]
+                        || rel.isReference[column]
+                        || plan.owners.stream()
+                                .noneMatch(owner -> owner.table
+                                                        .columns()
+                                                        .get(owner.key[0])
+                                                        .type()
+                                                        .kind()
+                                                == rel.table
+                                                        .columns()
+                                                        .get(column)
+                                                        .type()
+                                                        .kind()
+                                        && shown.row(owner, List.of(value)) != null),
+                "would_not_show",
+                () -> rel.table.title() + "." + rel.table.columns().get(column).name()
+                        + " would keep this placeholder when the real id comes, since it is no foreign key");
     }
 
     private void requireFree(Rel rel, Value[] values, @Nullable Draft but) {
@@ -248,6 +275,9 @@ public final class EditRunner {
             Value value = resolve(draft.rel, column, typed);
             boolean isKey = draft.rel.keyPlace[column] >= 0;
             boolean isReference = draft.rel.isReference[column];
+            if (!value.equals(values[column])) {
+                requireFillable(draft.rel, column, value);
+            }
             if ((Unknown.BLANK.is(value) && !isKey) || ((isKey || isReference) && value.equals(values[column]))) {
                 return;
             }

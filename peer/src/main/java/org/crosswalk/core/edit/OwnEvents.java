@@ -230,12 +230,19 @@ final class OwnEvents {
                 cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
             } else if (rel.keyPlace[c] < 0 && draft.base != null && draft.isMoved()) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
+            } else if (draft.base != null && draft.base.own() != null && rel.inherits.get(c) && rel.keyPlace[c] >= 0) {
+                cells[c] = chosenParent(draft, draft.base, c);
             }
             cells[c] = cells[c] == null && rel.keyPlace[c] < 0 ? laterDefault(draft, c) : cells[c];
         }
         Image.Piece moved = draft.base == null ? null : draft.base.own();
         Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
-        Cell exists = cell(new Value.Bool(true), Cell.Verb.INSERT, stamp, rel.place(rel.key[0]), Tau.NONE);
+        Cell exists = cell(
+                new Value.Bool(true),
+                Cell.Verb.INSERT,
+                stamp,
+                rel.place(rel.key[0]),
+                moved != null && draft.isOnlyRenamed() ? moved.life().entered() : Tau.NONE);
         add(
                 rel,
                 key,
@@ -244,6 +251,19 @@ final class OwnEvents {
         if (draft.base != null && moved != null) {
             clearAgain(draft, draft.base, key, birth);
         }
+    }
+
+    /** A reference in a key that an edit has pointed to another parent counts as an update, like any other reference. Null if none has. */
+    private @Nullable Cell chosenParent(Draft draft, Image base, int column) {
+        boolean isChosenNow = draft.typed.get(column) && !draft.cascaded.get(column);
+        return !isChosenNow && base.winner(column).isInsert()
+                ? null
+                : cell(
+                        draft.spelled[column],
+                        Cell.Verb.UPDATE,
+                        isChosenNow ? stamp : base.winner(column).age(),
+                        draft.rel.place(column),
+                        Tau.NONE);
     }
 
     /** A value that another peer has given too replaces nothing. */

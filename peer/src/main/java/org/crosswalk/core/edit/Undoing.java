@@ -93,6 +93,10 @@ public final class Undoing {
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
             changes.add(undoIn(change, change.row, stamp));
+            if (change.kind == State.ERASE) {
+                shown.keysDeletedBy(target, change.rel, change.body.birth())
+                        .forEach(key -> changes.add(undoIn(change, key, stamp)));
+            }
             for (Mark mark : change.kind == State.EDIT ? restored(change) : List.<Mark>of()) {
                 if (change.body.cell(mark.column()) != null
                         && !item(change).state().marks().contains(mark)) {

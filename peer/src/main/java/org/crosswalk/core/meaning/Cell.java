@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param causes the edit that it translates, and the one that chose its parent
  * @param needs all edits that it was computed from. It is held with them
  * @param taint those of its authors that some peer distrusts
- * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found
+ * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found. Of a renamed own row: when it was entered
  * @param next in a claim: the value of the next class, or null
  */
 public record Cell(

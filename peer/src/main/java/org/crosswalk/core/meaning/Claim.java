@@ -87,6 +87,11 @@ public record Claim(
         return support != null ? support.author() : birth.txn();
     }
 
+    /** As {@link #latest}, but a new key that only renames an own row is no news. */
+    Tau entered() {
+        return depth == 0 && support != null && support.saw().isSome() ? support.saw() : latest;
+    }
+
     /** A patch has the empty one. */
     public Route route() {
         return support != null ? support.route() : Route.EMPTY;

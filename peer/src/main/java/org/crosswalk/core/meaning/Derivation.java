@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.program.Spot;
@@ -64,7 +65,18 @@ record Derivation(
             cells = new ArrayList<>(cells);
             cells.addFirst(row.face(spot.column()));
         }
-        return cells;
+        return cells.getFirst().taint().isEmpty() || !row.rel().isName(spot.column())
+                ? cells
+                : leastTaintedFirst(cells);
+    }
+
+    /** A name that several peers have entered needs none of them in particular. */
+    private static List<Cell> leastTaintedFirst(List<Cell> name) {
+        Value value = name.getFirst().value();
+        return name.stream()
+                .sorted(Comparator.comparingInt(
+                        cell -> cell.value().equals(value) ? cell.taint().size() : Integer.MAX_VALUE))
+                .toList();
     }
 
     /**

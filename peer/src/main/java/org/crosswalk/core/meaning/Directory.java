@@ -121,7 +121,9 @@ final class Directory {
             return;
         }
         Cell fill = unbound.binding.fill(id);
+        // A neighbour may have found the same, and only because this peer has told it.
         if (fill == null
+                || (fill.isInsert() && !fill.value().isReal() && fill.value().equals(idOf(holder)))
                 || (idOf(holder).isReal()
                         && !unbound.binding.isInUse(
                                 rel,

@@ -119,7 +119,8 @@ final class Ghosts {
                             || (!current.life().isLive() && !current.life().left.equals(ghost.left)))) {
                 return null;
             } else if (current != null) {
-                rows[atom] = then.resolved(asRenamed(lessUndone(rows[atom], current), current, ghost));
+                rows[atom] = then.resolved(withLateCorrections(
+                        asRenamed(lessUndone(rows[atom], current), current, ghost), current, ghost));
             }
         }
         return speaker.lapses.isRecalling() && isWithdrawn(now, match, target) ? null : match.seenAs(rows);
@@ -132,6 +133,16 @@ final class Ghosts {
                         && current.winner(column).route().size() == 1)
                 .toArray();
         return renamed.length == 0 || ghost.isDead || ghost.isDeleted ? parent : parent.withCellsOf(current, renamed);
+    }
+
+    /** A parent that has left with its last child has no other way home for what is corrected afterwards. */
+    private static Image withLateCorrections(Image parent, Image current, Life ghost) {
+        int[] late = IntStream.range(0, current.life().left.equals(ghost.left) ? parent.rel().width : 0)
+                .filter(column -> current.winner(column).isCorrection()
+                        && current.winner(column).age().isAfter(ghost.left)
+                        && parent.rel().inheritors[column].length > 0)
+                .toArray();
+        return late.length == 0 ? parent : parent.withCellsOf(current, late);
     }
 
     /** Whether a filter rejects it now, and neither the old value nor the new has come from the target. So a mark that is a draft again leaves home. */

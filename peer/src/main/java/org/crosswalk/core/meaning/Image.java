@@ -39,7 +39,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         }
 
         Tau latest(Rel rel) {
-            Tau latest = claim().latest();
+            Tau latest = claim().entered();
             for (int c = 0; claim().latest().isNone() && c < rel.width; c++) {
                 latest = rel.isRead[c] && claim().cell(c) instanceof Cell cell && cell.isInsert()
                         ? Tau.max(latest, cell.age())

@@ -55,6 +55,11 @@ public final class Life {
         return left.equals(NOW);
     }
 
+    /** The last insert that has said something new of it. */
+    public Tau entered() {
+        return statements.stream().map(support -> support.claim().entered()).reduce(Tau.NONE, Tau::max);
+    }
+
     boolean isMoved() {
         for (int i = 0; i < statements.size(); i++) {
             if (isMoved(statements.get(i))) {

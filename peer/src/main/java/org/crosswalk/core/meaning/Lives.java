@@ -118,7 +118,10 @@ final class Lives {
         for (Erasure erasure : state.erasures) {
             if (erasure.birth().equals(birth)
                     && erasure.column() == Erasure.ROW
-                    && statement.claim().latest().isAtMost(erasure.until())
+                    && (erasure.isOwn()
+                                    ? statement.claim().latest()
+                                    : statement.claim().entered())
+                            .isAtMost(erasure.until())
                     && (statement.isOwn() || erasure.isOwn())) {
                 return false;
             }

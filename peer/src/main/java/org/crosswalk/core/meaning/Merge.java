@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ final class Merge {
             } else if (witness.statement().isOwn()
                     && said.kind() == Cell.Kind.ENTERED
                     && witness.claim().homes().isEmpty()) {
-                if (!isRestated(witness, column, said)) {
+                if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
             } else {
@@ -93,7 +94,7 @@ final class Merge {
                 }
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column && (parts.size() == 1 || !isCleared(mark, parts))) {
+                if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
                     typed.add(mark.cell());
                 }
             }
@@ -132,11 +133,11 @@ final class Merge {
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
-    private static boolean isCleared(Mark mark, List<Image.Piece> parts) {
-        return parts.stream()
-                .flatMap(part -> part.life().clearings.stream())
-                .anyMatch(clearing ->
-                        clearing.column() == mark.column() && mark.stamp().isAtMost(clearing.until()));
+    private static boolean isCleared(int column, Tau typed, List<Image.Piece> parts) {
+        return parts.size() > 1
+                && parts.stream()
+                        .flatMap(part -> part.life().clearings.stream())
+                        .anyMatch(clearing -> clearing.column() == column && typed.isAtMost(clearing.until()));
     }
 
     /**

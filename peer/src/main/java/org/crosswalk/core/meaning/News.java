@@ -204,7 +204,10 @@ final class News {
         Route route = result.cause().route();
         return rule.isInvented(formula.term())
                 || Derivation.hasBeenThere(target, witness)
-                || (!hasOther && result.cell().isCorrection() && !route.isCopy && !target.isCounted)
+                || (!hasOther
+                        && result.cell().isCorrection()
+                        && ((!route.isCopy && !target.isCounted)
+                                || (target.gathers && !route.visited(formula.place(), false))))
                 || (route.isReturned
                         && (!hasOther
                                 || Arrays.stream(target.formulas)

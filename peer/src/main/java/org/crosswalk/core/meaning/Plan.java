@@ -119,7 +119,7 @@ public final class Plan {
         for (Rel rel : tables) {
             setup.addReadersIndexes(rel);
             rel.canMove = !rel.isParent && circles(rel);
-            rel.speaksHere |= rel.canBeRekeyed();
+            rel.speaksHere |= rel.canBeRekeyed() || rel.isParent;
             wiring.findInterests(rel);
         }
         ever = new Rules(self, rels.size());
@@ -183,7 +183,10 @@ public final class Plan {
             return !state.marks.isEmpty()
                     || Binding.found(state.live(rel)).size() > (Unknown.isNameless(key.getFirst()) ? 0 : 1);
         }
-        if (rel == keyedEdits || ever.anyLocal(rel) || (rel.naming != null && Unknown.canBeBound(key.getFirst()))) {
+        if (rel == keyedEdits
+                || MovedDeletes.mayBeIn(rel, state)
+                || ever.anyLocal(rel)
+                || (rel.naming != null && Unknown.canBeBound(key.getFirst()))) {
             return true;
         }
         for (Life life : rel.speaksHere ? state.lives(rel) : List.<Life>of()) {

@@ -42,6 +42,9 @@ public final class Rel {
     /** The columns from which a mapping makes the key, or the name, of a copy. */
     public final BitSet namesCopies = new BitSet();
 
+    /** The references by which a mapping gives its rows their parents' values. */
+    public final BitSet inherits = new BitSet();
+
     /** The tables of this peer that mappings make of it alone, and on no cycle. Their rows remember their homes in it. */
     public final BitSet copies = new BitSet();
 
@@ -212,6 +215,7 @@ public final class Rel {
                 && (naming != null
                         || life.isMoved()
                         || !life.patches.isEmpty()
+                        || !life.clearings.isEmpty()
                         || (life.statements.getFirst().claim().birth().isNone()
                                 && !life.statements.getFirst().claim().is(Claim.DEDUCED)
                                 && key.length < width)

@@ -320,15 +320,17 @@ public final class Tables {
                 .toList();
     }
 
-    /** Whether a row of another moment is live, under its key or under one that it has moved to. */
+    /** At least the keys to which a delete has followed a row of this birth. */
+    public List<List<Value>> keysDeletedBy(Tau txn, Rel rel, Tau birth) {
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                .filter(key -> world.state(rel, key).erasures.stream()
+                        .anyMatch(erasure ->
+                                erasure.stamp().equals(txn) && erasure.birth().equals(birth)))
+                .toList();
+    }
+
+    /** Whether a row of another moment is still live under its key. */
     boolean livesOn(Image row) {
-        Tau birth = row.life().birth;
-        return (current(row) instanceof Image now && now.life().isLive())
-                || world.find(row.rel().byBirth, List.of(Rel.entryOfBirth(birth))).stream()
-                        .map(key -> world.state(row.rel(), key).live(row.rel()))
-                        .toList()
-                        .stream()
-                        .anyMatch(life ->
-                                life != null && life.isMoved() && life.birth.equals(birth) && row.rel().isParent);
+        return current(row) instanceof Image now && now.life().isLive();
     }
 }

@@ -150,6 +150,11 @@ final class Transition {
     }
 
     private void erase(boolean isOwn, Claim body) {
+        if (body.is(Claim.MOVED)) {
+            takeOver(new Erasure(
+                    body.birth(), Erasure.ROW, body.latest(), body.support().age(), isOwn));
+            return;
+        }
         int column = body.cells().length - 1;
         Life life = next.lifeOf(isOwn ? meant(body) : body.birth());
         if (life == null && isOwn) {
@@ -169,9 +174,7 @@ final class Transition {
             }
         }
         if (isOwn && column == Erasure.ROW) {
-            next.askers().stream()
-                    .forEach(child -> next.erasures = plusOnce(
-                            next.erasures, new Erasure(child, Erasure.REQUEST, next.txn.previous(), next.txn, true)));
+            refuseRequests(next.txn);
         }
         if (!body.is(Claim.STAYS_HERE)) {
             pass(life.birth, column, body.latest());
@@ -188,6 +191,21 @@ final class Transition {
                 ? own.only(birth -> !birth.equals(named))
                 : Stamps.NONE;
         return life.births.only(birth -> !unseen.has(birth));
+    }
+
+    /** A delete that its row has brought along from another key. The row stays as a ghost, although it has only just come. */
+    private void takeOver(Erasure delete) {
+        next.settled = Lives.of(next, rel);
+        next.erasures = plusOnce(next.erasures, delete);
+        if (delete.isOwn()) {
+            refuseRequests(delete.stamp());
+        }
+    }
+
+    private void refuseRequests(Tau delete) {
+        next.askers().stream()
+                .forEach(child -> next.erasures =
+                        plusOnce(next.erasures, new Erasure(child, Erasure.REQUEST, delete.previous(), delete, true)));
     }
 
     private void pass(Tau birth, int column, Tau saw) {

@@ -202,6 +202,11 @@ final class Wiring {
                     Rel parent = rel(target.rule, spot.atom());
                     if (!target.choosers.get(spot.atom()).isEmpty() && !parent.isName(spot.column())) {
                         parent.inheritors[spot.column()] = plus(parent.inheritors[spot.column()], target.table);
+                        target.choosers
+                                .get(spot.atom())
+                                .forEach(chooser -> rel(target.rule, chooser.atom())
+                                        .inherits
+                                        .set(chooser.column()));
                     }
                 });
     }

@@ -1,0 +1,99 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Comparator;
+import java.util.List;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a delete along to its row's new key, whichever of the two came first. A row that has been entered anew since is spared. */
+final class MovedDeletes {
+    private MovedDeletes() {}
+
+    /** Whether a row of this item was deleted by somebody who cannot know of all its renames. */
+    static boolean mayBeIn(Rel rel, State item) {
+        return rel.speaksHere
+                && !item.erasures.isEmpty()
+                && item.lives(rel).stream().anyMatch(life -> deleteOf(item, life) != null);
+    }
+
+    private static @Nullable Erasure deleteOf(State item, Life ghost) {
+        return !ghost.isDeleted
+                ? null
+                : item.erasures.stream()
+                        .filter(erasure -> erasure.column() == Erasure.ROW
+                                && erasure.birth().equals(ghost.birth)
+                                && erasure.isOwn()
+                                        != ghost.statements.getFirst().isOwn()
+                                && ghost.entered().isAtMost(erasure.until()))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    static void speak(Speaker speaker) {
+        Rel rel = speaker.rel;
+        World world = speaker.tables.world;
+        State item = world.sibling(rel, speaker.key);
+        for (Life ghost : item.erasures.isEmpty() ? List.<Life>of() : item.lives(rel)) {
+            if (deleteOf(item, ghost) instanceof Erasure delete
+                    && ghost.entered().isSome()
+                    && !ghost.isHidden
+                    && item.txn.equals(speaker.txn)) {
+                for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+                        .sorted(Comparator.comparingInt(List::hashCode))
+                        .toList()) {
+                    if (world.state(rel, key).live(rel) instanceof Life heir
+                            && isRenamed(ghost, heir)
+                            && (rel.hasOneRowForABirth || !delete.isOwn())) {
+                        speaker.erase(event(speaker, item, key, delete));
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isRenamed(Life ghost, Life heir) {
+        return heir.birth.equals(ghost.birth)
+                && heir.births.size() == 1
+                && heir.isMoved()
+                && heir.entered().equals(ghost.entered())
+                && heir.statements.getFirst().isOwn()
+                        == ghost.statements.getFirst().isOwn();
+    }
+
+    /** A delete of this transaction counts as typed under the new key, and goes on from there. An earlier one has gone on already. */
+    private static Given event(Speaker speaker, State item, List<Value> key, Erasure delete) {
+        boolean isLate = delete.isOwn() && delete.stamp().equals(speaker.txn);
+        Tau saw = item.passing.stream()
+                .filter(passing -> passing.column() == Erasure.ROW)
+                .map(Erasure::until)
+                .reduce(Tau.NONE, Tau::max);
+        Claim body = isLate
+                ? new Claim(
+                        delete.birth(),
+                        null,
+                        List.of(),
+                        saw,
+                        0,
+                        saw.isNone() ? Claim.STAYS_HERE : 0,
+                        Tau.NONE,
+                        new Cell[0])
+                : new Claim(
+                        delete.birth(),
+                        Cell.bare(Value.NULL, delete.stamp(), Route.EMPTY),
+                        List.of(),
+                        delete.until(),
+                        0,
+                        Claim.MOVED,
+                        Tau.NONE,
+                        new Cell[0]);
+        return new Given(
+                speaker.plan.self,
+                Plan.SCOUT,
+                key,
+                List.of(new Value.Int(speaker.rel.index), Value.NULL),
+                State.ERASE,
+                delete.isOwn() ? KeyedEdit.SOURCE : speaker.source(0),
+                body);
+    }
+}
