@@ -89,6 +89,8 @@ final class Model {
                 .map(Register.Row::author)
                 .filter(author -> !author.equals(peer))
                 .toList();
+        boolean seesAllExams = shownAt(peer).childrenOf(act.row()).count()
+                == whole.childrenOf(act.row()).count();
         return switch (act.verb()) {
             case SET ->
                 isAccepted
@@ -103,7 +105,10 @@ final class Model {
                         : isOwn
                                 && others.stream()
                                         .allMatch(author -> consortium.shape(author).refersById
-                                                || consortium.links().contains(new Consortium.Link(peer, author)));
+                                                || (seesAllExams
+                                                        && consortium
+                                                                .links()
+                                                                .contains(new Consortium.Link(peer, author))));
             case ENROL ->
                 consortium.policy() == Consortium.Policy.VISITS
                         && peer.equals(consortium.home())

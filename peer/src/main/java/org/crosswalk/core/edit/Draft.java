@@ -53,6 +53,8 @@ final class Draft {
 
     boolean isDeletedByAction;
     boolean isFilled;
+    /** The references that are spelled by a name which the transaction gives to another row. They get their parents' ids instead. */
+    final BitSet pinned = new BitSet();
     /** It is an own row that does not show. */
     boolean isHeld;
 

@@ -15,6 +15,7 @@ import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Row;
@@ -124,6 +125,31 @@ final class Drafts {
                         expected.contains(List.of(table.name(), key)),
                         Expectations.STALE,
                         () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
+            }
+        }
+    }
+
+    /** Other peers' rows refer to a parent by the name that it had, until their authors hear of its new one. They stay with it when that name goes to this row. */
+    void pinChildrenOfFormerHolder(Plan plan, Draft taker) {
+        Rel rel = taker.rel;
+        if (taker.isDeleted || rel.naming() == null || !rel.isParent || !taker.hasTyped(rel.naming())) {
+            return;
+        }
+        Value code = plan.codeOf(rel, EditRunner.pick(taker.spelled, rel.naming()));
+        Value[] id = {shown.binding.resolve(code)};
+        for (Draft holder : find(constraints.of(rel).key(), id[0].isReal() ? id : null)) {
+            if (holder != taker
+                    && holder.spelled[rel.key[0]].isReal()
+                    && !EditRunner.pick(holder.values, rel.naming())
+                            .equals(EditRunner.pick(taker.values, rel.naming()))) {
+                for (Reference reference : constraints.of(rel).children()) {
+                    int column = reference.child().columns()[0];
+                    find(reference.child(), reference.parent().access().isKey() ? id : null).stream()
+                            .filter(child -> child.base != null
+                                    && !child.typed.get(column)
+                                    && child.base.winner(column).value().equals(code))
+                            .forEach(child -> child.pinned.set(column));
+                }
             }
         }
     }

@@ -127,6 +127,7 @@ public final class EditRunner {
             drafts.requireExpected(expects);
         }
         restrictions.forEach(Runnable::run);
+        drafts.all().forEach(draft -> drafts.pinChildrenOfFormerHolder(plan, draft));
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();

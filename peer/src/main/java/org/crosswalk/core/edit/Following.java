@@ -1,8 +1,8 @@
 package org.crosswalk.core.edit;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
@@ -25,9 +25,10 @@ final class Following {
         Cell[] cells = new Cell[rel.width];
         key.forEach((column, value) -> cells[column] = new Cell(
                 value,
-                value.equals(part.key().get(rel.keyPlace[column])) ? Cell.Kind.REPLACED : Cell.Kind.ENTERED,
-                // A row that somebody has moved to this parent stays moved.
-                row.winner(column).verb() == Cell.Verb.CORRECTION ? Cell.Verb.CORRECTION : Cell.Verb.CASCADE,
+                rel.keyPlace[column] >= 0 && value.equals(part.key().get(rel.keyPlace[column]))
+                        ? Cell.Kind.REPLACED
+                        : Cell.Kind.ENTERED,
+                verb(row, column),
                 stamp,
                 stamp,
                 Stamps.of(stamp),
@@ -39,14 +40,17 @@ final class Following {
         return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 
-    /** By column, the values of its key that an event has made a row leave. Empty for any other event. */
-    static Map<Integer, Value> leftBy(Change change) {
-        Map<Integer, Value> left = new HashMap<>();
-        for (int column : change.rel.key) {
-            if (change.kind == State.EDIT && change.body.cell(column) != null) {
-                left.put(column, change.row.get(change.rel.keyPlace[column]));
-            }
-        }
-        return left;
+    /** The columns in which an event makes a row follow. */
+    static List<Integer> columnsOf(Change change) {
+        return IntStream.range(0, change.kind == State.EDIT ? change.rel.width : 0)
+                .filter(column -> change.body.cell(column) instanceof Cell cell
+                        && (change.rel.keyPlace[column] >= 0 || cell.verb() == Cell.Verb.CASCADE))
+                .boxed()
+                .toList();
+    }
+
+    /** A row that somebody has moved to this parent stays moved. */
+    static Cell.Verb verb(Image row, int column) {
+        return row.winner(column).verb() == Cell.Verb.CORRECTION ? Cell.Verb.CORRECTION : Cell.Verb.CASCADE;
     }
 }

@@ -97,6 +97,9 @@ final class OwnEvents {
                 update(draft, draft.base, met);
             }
         }
+        if (draft.base != null && !draft.isDeleted && !draft.isMoved() && !draft.pinned.isEmpty()) {
+            pin(draft, draft.base);
+        }
         if (changes.size() > before) {
             typedKeys.add(draft.key());
         }
@@ -147,7 +150,9 @@ final class OwnEvents {
                 Tau saw = sawInUpdate(draft, base, met, c);
                 cells[c] = cell(
                         draft.spelled[c],
-                        own != null ? Cell.Verb.UPDATE : Cell.Verb.CORRECTION,
+                        own != null
+                                ? Cell.Verb.UPDATE
+                                : draft.cascaded.get(c) ? Following.verb(base, c) : Cell.Verb.CORRECTION,
                         stamp,
                         draft.rel.place(c),
                         saw);
@@ -170,6 +175,11 @@ final class OwnEvents {
         if (draft.hasTypedAValue()) {
             update(draft, base, met);
         }
+    }
+
+    private void pin(Draft draft, Image base) {
+        Map<Integer, Value> ids = draft.pinned.stream().boxed().collect(Collectors.toMap(c -> c, c -> draft.values[c]));
+        base.parts().forEach(part -> add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, ids, stamp)));
     }
 
     /** The rows that others have entered under the old name get the new one too, and so all stay one row. */
@@ -306,7 +316,7 @@ final class OwnEvents {
                 .takenAlong();
     }
 
-    /** A NULL that was typed before the move goes on hiding what it hid. */
+    /** A NULL that was typed before the move, or with it, goes on hiding what it hid. */
     private void clearAgain(Draft draft, Image base, List<Value> key, Tau birth) {
         Cell[] cleared = new Cell[draft.rel.width];
         for (int c = 0; c < cleared.length; c++) {
@@ -314,7 +324,14 @@ final class OwnEvents {
                     .filter(cell -> !cell.isInsert())
                     .findFirst()
                     .orElse(null);
-            if (!draft.typed.get(c) && old != null && base.winner(c).kind() == Cell.Kind.NULL) {
+            if (draft.typed.get(c) && draft.spelled[c] instanceof Value.Null) {
+                cleared[c] = cell(
+                        Value.NULL,
+                        Cell.Verb.UPDATE,
+                        stamp,
+                        draft.rel.place(c),
+                        sawInUpdate(draft, base, List.of(), c));
+            } else if (!draft.typed.get(c) && old != null && base.winner(c).kind() == Cell.Kind.NULL) {
                 cleared[c] = cell(
                                 Value.NULL,
                                 Cell.Verb.UPDATE,
@@ -326,6 +343,12 @@ final class OwnEvents {
         }
         if (Arrays.stream(cleared).anyMatch(Objects::nonNull)) {
             add(draft.rel, key, State.EDIT, Claim.patch(birth, 0, cleared));
+        }
+        // Those who accept a NULL hear of it by the matches that the row had under its old key.
+        Cell[] typed = new Cell[cleared.length];
+        draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
+        if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
+            edit(draft.rel, Objects.requireNonNull(base.own()), typed);
         }
     }
 

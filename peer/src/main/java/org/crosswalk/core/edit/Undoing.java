@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -112,7 +114,7 @@ public final class Undoing {
         }
         Set<Integer> edits = new HashSet<>();
         taken.stream()
-                .filter(change -> !Following.leftBy(change).isEmpty() && edits.add(change.edit))
+                .filter(change -> !Following.columnsOf(change).isEmpty() && edits.add(change.edit))
                 .forEach(change -> followBack(change, stamp, changes));
         return List.copyOf(changes);
     }
@@ -129,7 +131,23 @@ public final class Undoing {
 
     /** The source of a row that has followed its parent may give it under the new key by now, until it hears of the undo. */
     private void followBack(Change change, Tau stamp, Set<Change> changes) {
-        for (Image row : presentRows(change)) {
+        if (!(item(change).stateAt(target.previous()).live(change.rel) instanceof Life life)) {
+            return;
+        }
+        Image before = shown.ghost(change.rel, new Image.Piece(change.row, life));
+        Map<Integer, Value> left = Maps.toMap(
+                Following.columnsOf(change),
+                column -> before.cells().get(column).stream()
+                        .filter(cell -> cell.age().isBefore(target))
+                        .findFirst()
+                        .orElse(before.winner(column))
+                        .value());
+        List<Image> present = new ArrayList<>(presentRows(change));
+        if (shown.row(change.rel, change.row) instanceof Image same
+                && same.life().births().has(change.body.birth())) {
+            present.add(same);
+        }
+        for (Image row : present) {
             for (Image.Piece part : row.parts()) {
                 changes.add(undoIn(change, part.key(), stamp));
                 changes.add(Change.own(
@@ -137,7 +155,7 @@ public final class Undoing {
                         part.key(),
                         stamp,
                         State.EDIT,
-                        Following.edit(row, part, Following.leftBy(change), stamp),
+                        Following.edit(row, part, left, stamp),
                         change.edit));
             }
         }

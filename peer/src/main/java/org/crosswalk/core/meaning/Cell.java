@@ -112,6 +112,13 @@ public record Cell(
         return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
     }
 
+    /** A parent's own new name corrects the keys of other peers' children. */
+    Cell asCorrection() {
+        return isCorrection()
+                ? this
+                : new Cell(content, kind, Verb.CASCADE, author, age, causes, needs, taint, route, saw, null);
+    }
+
     public Cell asUpdate() {
         return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
     }

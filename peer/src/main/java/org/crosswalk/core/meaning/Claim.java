@@ -54,6 +54,8 @@ public record Claim(
     static final int DEDUCED = 64;
     /** A derived row gives it under its {@link CorrectedKey}. Its first home is where that row is stored. */
     static final int REKEYED = 128;
+    /** As its receiver keeps it: its row has left this key to another. It counts only while no other support does. */
+    static final int DISPLACED = 256;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
@@ -228,6 +230,10 @@ public record Claim(
 
     public Claim withCells(Cell[] others) {
         return new Claim(birth, support, homes, latest, depth, flags, member, others);
+    }
+
+    Claim flagged(int flag) {
+        return new Claim(birth, support, homes, latest, depth, flags | flag, member, cells);
     }
 
     public Claim withMember(Tau other) {

@@ -98,11 +98,7 @@ final class Destination {
 
     /** Its home is then stored under another key than it shows. */
     private boolean hasBeenMovedAtHome() {
-        return home != null
-                && home.canMove()
-                && target.identity.stream()
-                        .map(translation::identity)
-                        .anyMatch(key -> key.isEcho() && key.cell().isCorrection());
+        return home != null && home.canMove() && witness.claim().is(Claim.MOVED);
     }
 
     /** A row comes back if it has been there, or if its name has. It is a new row if an update has given it another key. */

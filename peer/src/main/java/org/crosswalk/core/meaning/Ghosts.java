@@ -31,9 +31,7 @@ final class Ghosts {
     /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
     void speak(Tables now, Image ghost) {
         Life life = ghost.life();
-        if (ghost.parts().stream().anyMatch(part -> part.life().isEdited())
-                && new Orphans(now).hasHeir(rel, ghost.parts().getFirst())) {
-            // The row speaks for its former self, and knows what has become of those edits.
+        if (hasHeir(now, ghost)) {
             return;
         }
         Tables then = tables.before(life.left);
@@ -67,12 +65,21 @@ final class Ghosts {
     /** The matches that a row had before this transaction go on sending corrections. */
     void speakAsBefore(Tau txn) {
         Tables then = tables.before(txn);
-        if (then.row(rel, speaker.key, true) instanceof Image row && tables.current(row) instanceof Image current) {
+        if (then.row(rel, speaker.key, true) instanceof Image row
+                && tables.current(row) instanceof Image current
+                && !hasHeir(tables, current)) {
             Image last = then.resolved(lessUndone(row, current));
             speaker.rules
                     .joins(last, isLocal, then)
                     .forEach(join -> recall(tables, then, then, join, last, last.life()));
         }
+    }
+
+    /** A row speaks for its former self, since only it knows what has become of that one's edits. */
+    private boolean hasHeir(Tables now, Image row) {
+        return !row.life().isLive()
+                && row.parts().stream().anyMatch(part -> part.life().isEdited())
+                && new Orphans(now).hasHeir(rel, row.parts().getFirst());
     }
 
     private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {

@@ -22,13 +22,24 @@ final class Lives {
     private Lives(State state, Rel rel) {
         this.state = state;
         this.rel = rel;
-        inputs = rel.authors.tainted(state.inputs);
+        inputs = rel.authors.tainted(lessDisplaced(state.inputs));
         marks = rel.authors.taintedMarks(state.marks);
     }
 
     /** The live one first, and then the ghosts from the latest to the earliest. */
     static List<Life> of(State state, Rel rel) {
         return new Lives(state, rel).all();
+    }
+
+    private static List<Statement> lessDisplaced(List<Statement> inputs) {
+        for (int i = 0; i < inputs.size(); i++) {
+            if (inputs.get(i).claim().is(Claim.DISPLACED)) {
+                List<Statement> others =
+                        State.minus(inputs, input -> input.claim().is(Claim.DISPLACED));
+                return others.stream().anyMatch(input -> input.claim().exists()) ? others : inputs;
+            }
+        }
+        return inputs;
     }
 
     private List<Life> all() {

@@ -122,8 +122,8 @@ final class Merge {
                                     .equals(witnesses.getFirst().claim().birth()))) {
                 replaceOutdated(cells);
             }
-            if (!witnesses.isEmpty() && rel.isReference[column]) {
-                weakenEchoesOfUndone(rel, cells);
+            if (!witnesses.isEmpty()) {
+                weakenEchoesOfUndone(rel, column, cells);
             }
             cells.sort(rel.trust::compareStrength);
             if (filler != null && cells.getFirst().value().isReal() && followsAValue(filler, witnesses, column)) {
@@ -204,12 +204,14 @@ final class Merge {
                 .forEach(cell -> cells.add(cell.author().origin() == last ? cell : cell.replaced()));
     }
 
-    /** A reference is sent on even as a copy of a copy. So it would go round a ring for good after its author had undone it. */
-    private static void weakenEchoesOfUndone(Rel rel, List<Cell> cells) {
+    /** The echo of an undone edit stays while its sender is away. That of a reference, which is sent on even as a copy of a copy, would go round a ring for good. */
+    private static void weakenEchoesOfUndone(Rel rel, int column, List<Cell> cells) {
         for (int i = 0; i < cells.size(); i++) {
             Cell echo = cells.get(i);
             if (echo.route().isCopy
-                    && echo.verb() == Cell.Verb.UPDATE
+                    && (echo.isCorrection()
+                            ? echo.route().recentSize() == echo.route().size()
+                            : echo.verb() == Cell.Verb.UPDATE && rel.isReference[column])
                     && echo.author().origin() == rel.peer
                     && cells.stream()
                             .noneMatch(own -> !own.route().isCopy && own.age().equals(echo.age()))) {

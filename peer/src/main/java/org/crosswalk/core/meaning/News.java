@@ -125,6 +125,7 @@ final class News {
                 .filter(destination::isCorrectedKey)
                 .map(column -> translation.identity(column).cell())
                 .max(Comparator.comparing(Cell::age))
+                .map(Cell::asCorrection)
                 .orElseThrow();
         for (int column : target.identity) {
             Value value = translation.identity(column).cell().value();

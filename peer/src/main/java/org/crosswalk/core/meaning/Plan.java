@@ -248,6 +248,17 @@ public final class Plan {
         return (int) tags.shared(new Encoder().value(value)).high() | 1;
     }
 
+    /** How mappings spell the id of a row with this name. */
+    public Value codeOf(Rel rel, List<Value> name) {
+        return Unknown.CODE.like(
+                oldNames.ofCode(
+                        peers.get(self),
+                        atlas.numbers.withFirstColumns(rel.id),
+                        requireNonNull(atlas.naming(rel.id)),
+                        name.stream().map(Unknown::usual).toList()),
+                0);
+    }
+
     public Rel rel(String table) {
         return requireNonNull(byName.get(table));
     }

@@ -89,12 +89,8 @@ final class Transition {
 
     /** Repeating is no news, unless something else has been said since. */
     private void start(@Nullable Statement old, long source, Claim body) {
-        for (Erasure left : body.exists() ? next.passing : List.<Erasure>of()) {
-            if (left.column() == Erasure.DEPARTURE && !left.birth().equals(body.birth())) {
-                // Another row takes its key. The copies that are still to leave by longer routes must not become one
-                // with that.
-                next.inputs = State.minus(next.inputs, input -> isCopyOf(input.claim(), left.birth()));
-            }
+        if (body.exists() && body.birth().isSome() && (body.is(Claim.MOVED) || !next.passing.isEmpty())) {
+            displaceLeavers(body);
         }
         if (old == null || body.member().isNone()) {
             replace(old, Statement.of(source, body));
@@ -111,6 +107,31 @@ final class Transition {
         Tau date = old.claim().member();
         boolean isNews = body.member().isAfter(date) && isDisputedSince(old, date.txn(), body.cells().length);
         replace(old, old.with(old.members().with(Stamps.of(body.member())), isNews ? body.member() : date));
+    }
+
+    /** A row takes the key that another has just left by one route. That one's copies on longer routes must not become one with it. */
+    private void displaceLeavers(Claim newcomer) {
+        if (next.settled.isEmpty()
+                || !next.settled.getFirst().isLive()
+                || next.settled.getFirst().births.has(newcomer.birth())) {
+            return;
+        }
+        Life former = next.settled.getFirst();
+        boolean hasLeft = next.passing.stream()
+                        .anyMatch(left -> left.column() == Erasure.DEPARTURE
+                                && left.birth().equals(former.birth))
+                || (newcomer.is(Claim.MOVED)
+                        && former.statements.stream()
+                                .anyMatch(support -> isCopyOf(support.claim(), former.birth)
+                                        && next.statementOf(support.source()) == null));
+        if (hasLeft) {
+            next.inputs = next.inputs.stream()
+                    .map(input -> isCopyOf(input.claim(), former.birth)
+                                    && input.members().size() == 0
+                            ? Statement.of(input.source(), input.claim().flagged(Claim.DISPLACED))
+                            : input)
+                    .toList();
+        }
     }
 
     private boolean isDisputedSince(Statement statement, Tau since, int width) {

@@ -133,6 +133,7 @@ final class Translation {
                     && tables.current(ghost) instanceof Image then
                     && then.winner(spot.column()) instanceof Cell was
                     && was.isCorrection()
+                    && !new Orphans(speaker.tables).goesOnElsewhere(ghost.rel(), ghost.life())
                     && derivation.read(spot).stream()
                             .noneMatch(cell -> cell.age().equals(was.age())
                                     ? was.route().isCopy || !cell.route().isCopy
