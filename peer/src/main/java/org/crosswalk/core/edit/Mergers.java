@@ -33,8 +33,10 @@ final class Mergers {
     /** Those that were there before, by the index of their names and their new name. */
     private final ListMultimap<Object, Image> renamed = ArrayListMultimap.create();
 
-    /** The rows that it deletes, and those that it leaves without the name that they show. */
-    private final Set<Id> deleted = new HashSet<>(), outdated = new HashSet<>();
+    private final Set<Id> deleted = new HashSet<>();
+
+    /** The rows that it leaves without the name or key that they show, each as its table and that key. */
+    private final Set<Object> outdated = new HashSet<>();
 
     /** For an id: itself, and those that it becomes one with. */
     private final Map<Id, List<Value>> alike = new HashMap<>();
@@ -43,10 +45,11 @@ final class Mergers {
         this.plan = plan;
         this.shown = shown;
         for (Draft draft : drafts) {
-            if (draft.rel.naming() instanceof int[] naming
-                    && draft.base != null
-                    && (draft.isDeleted || !draft.base.at(naming).equals(EditRunner.pick(draft.values, naming)))) {
-                outdated.add(new Id(draft.rel, draft.base.values()[draft.rel.key[0]]));
+            if (draft.base != null
+                    && (draft.rel.naming() instanceof int[] naming
+                            ? draft.isDeleted || !draft.base.at(naming).equals(EditRunner.pick(draft.values, naming))
+                            : draft.isMoved())) {
+                outdated.add(List.of(draft.rel, draft.base.at(draft.rel.key)));
             }
             if (draft.isDeleted && draft.rel.naming() != null) {
                 deleted.add(new Id(draft.rel, draft.key().getFirst()));
@@ -106,8 +109,7 @@ final class Mergers {
                 .flatMap(values -> Stream.concat(
                         shown.find(access, values).stream()
                                 .filter(found -> found.at(access.columns()).equals(values))
-                                .filter(found ->
-                                        !outdated.contains(new Id(found.rel(), found.values()[found.rel().key[0]]))),
+                                .filter(found -> !outdated.contains(List.of(found.rel(), found.at(found.rel().key)))),
                         renamed.get(List.of(access, values)).stream()));
     }
 

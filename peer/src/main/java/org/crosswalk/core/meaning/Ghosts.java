@@ -29,11 +29,12 @@ final class Ghosts {
     }
 
     /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
-    void speak(Tables now, Image ghost) {
-        Life life = ghost.life();
-        if (hasHeir(now, ghost)) {
+    void speak(Tables now, Image former) {
+        if (!(asItsHeirHasIt(now, former) instanceof Image ghost)) {
             return;
         }
+        Life life = ghost.life();
+
         Tables then = tables.before(life.left);
         boolean isCorrected = isCorrected(ghost);
         boolean isLate = isCorrected
@@ -66,8 +67,8 @@ final class Ghosts {
     void speakAsBefore(Tau txn) {
         Tables then = tables.before(txn);
         if (then.row(rel, speaker.key, true) instanceof Image row
-                && tables.current(row) instanceof Image current
-                && !hasHeir(tables, current)) {
+                && tables.current(row) instanceof Image former
+                && asItsHeirHasIt(tables, former) instanceof Image current) {
             Image last = then.resolved(lessUndone(row, current));
             speaker.rules
                     .joins(last, isLocal, then)
@@ -75,11 +76,20 @@ final class Ghosts {
         }
     }
 
-    /** A row speaks for its former self, since only it knows what has become of that one's edits. */
-    private boolean hasHeir(Tables now, Image row) {
-        return !row.life().isLive()
-                && row.parts().stream().anyMatch(part -> part.life().isEdited())
-                && new Orphans(now).hasHeir(rel, row.parts().getFirst());
+    /** Without the corrections that have been cleared or undone under the row's later keys. Null if the row has gone back to a key that it had before, and says all from there. */
+    private @Nullable Image asItsHeirHasIt(Tables now, Image row) {
+        if (row.life().isLive()
+                || !isCorrected(row)
+                || !(new Orphans(now).heir(rel, row.parts().getFirst()) instanceof Image heir)) {
+            return row;
+        }
+        if (Tables.contains(row.parts(), heir.parts().getFirst())) {
+            return null;
+        }
+        return row.less((column, cell) -> cell.isCorrection()
+                && rel.keyPlace[column] < 0
+                && heir.cells().get(column).stream()
+                        .noneMatch(same -> same.age().equals(cell.age()) && !same.route().isCopy));
     }
 
     private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {

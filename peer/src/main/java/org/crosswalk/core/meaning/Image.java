@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -95,6 +96,21 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             first = cell.age().isBefore(first.age()) ? cell : first;
         }
         return first;
+    }
+
+    /** Without some values, which are tested with their columns. */
+    Image less(BiPredicate<Integer, Cell> goes) {
+        List<List<Cell>> left = new ArrayList<>(cells.size());
+        Value[] winners = values.clone();
+        for (int c = 0; c < winners.length; c++) {
+            int column = c;
+            List<Cell> rest = State.minus(cells.get(c), cell -> goes.test(column, cell));
+            left.add(rest.isEmpty() ? List.of(support().support().with(Value.NULL, Cell.Kind.NULL)) : rest);
+            winners[c] = rest.size() == cells.get(c).size()
+                    ? winners[c]
+                    : left.getLast().getFirst().value();
+        }
+        return new Image(rel, parts, witnesses, left, winners);
     }
 
     Image withCellsOf(Image other, int[] columns) {

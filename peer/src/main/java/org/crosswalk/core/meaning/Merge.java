@@ -123,7 +123,7 @@ final class Merge {
                 replaceOutdated(cells);
             }
             if (!witnesses.isEmpty()) {
-                weakenEchoesOfUndone(rel, column, cells);
+                weakenEchoesOfUndone(rel, parts, column, cells);
             }
             cells.sort(rel.trust::compareStrength);
             if (filler != null && cells.getFirst().value().isReal() && followsAValue(filler, witnesses, column)) {
@@ -205,7 +205,7 @@ final class Merge {
     }
 
     /** The echo of an undone edit stays while its sender is away. That of a reference, which is sent on even as a copy of a copy, would go round a ring for good. */
-    private static void weakenEchoesOfUndone(Rel rel, int column, List<Cell> cells) {
+    private static void weakenEchoesOfUndone(Rel rel, List<Image.Piece> parts, int column, List<Cell> cells) {
         for (int i = 0; i < cells.size(); i++) {
             Cell echo = cells.get(i);
             if (echo.route().isCopy
@@ -213,6 +213,10 @@ final class Merge {
                             ? echo.route().recentSize() == echo.route().size()
                             : echo.verb() == Cell.Verb.UPDATE && rel.isReference[column])
                     && echo.author().origin() == rel.peer
+                    && !(echo.isCorrection()
+                            && parts.stream()
+                                    .flatMap(part -> part.life().marks.stream())
+                                    .anyMatch(mark -> mark.stamp().equals(echo.age())))
                     && cells.stream()
                             .noneMatch(own -> !own.route().isCopy && own.age().equals(echo.age()))) {
                 cells.set(i, echo.replaced());

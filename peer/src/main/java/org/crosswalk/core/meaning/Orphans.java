@@ -1,10 +1,12 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the own edits that have lost their row. */
 final class Orphans {
@@ -32,7 +34,7 @@ final class Orphans {
                 .filter(mark -> state.lives(rel).stream()
                         .noneMatch(life -> life.births.has(mark.birth())
                                 && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
-                                        || hasHeir(rel, new Image.Piece(key, life)))));
+                                        || heir(rel, new Image.Piece(key, life)) != null)));
         return Stream.concat(corrections, MissedUpdates.in(state, rel, world).stream())
                 .toList();
     }
@@ -44,8 +46,9 @@ final class Orphans {
                         && next.since.isAtLeast(ghost.left)));
     }
 
-    /** Whether a later row has the ghost's edits. */
-    boolean hasHeir(Rel rel, Image.Piece ghost) {
+    /** The later row that has the ghost's edits, a live one if possible; or null. */
+    @Nullable
+    Image heir(Rel rel, Image.Piece ghost) {
         List<List<Value>> keys =
                 new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
         keys.add(
@@ -53,12 +56,17 @@ final class Orphans {
                         ? ghost.key()
                         : List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left)));
         return keys.stream()
-                .anyMatch(key -> (tables.row(rel, key) instanceof Image row && Tables.contains(row.parts(), ghost))
-                        || (!key.equals(ghost.key())
-                                && tables.ghosts(rel, key).stream()
-                                        .anyMatch(later -> later.life().left.isAfter(ghost.life().left)
-                                                && Tables.contains(
-                                                        tables.ghost(rel, later).parts(), ghost))));
+                .flatMap(key -> Stream.concat(
+                        Stream.ofNullable(tables.row(rel, key)),
+                        key.equals(ghost.key())
+                                ? Stream.empty()
+                                : tables.ghosts(rel, key).stream()
+                                        .filter(later -> later.life().left.isAfter(ghost.life().left))
+                                        .map(later -> tables.ghost(rel, later))))
+                .filter(row -> Tables.contains(row.parts(), ghost))
+                .max(Comparator.comparing((Image row) -> row.life().left)
+                        .thenComparingInt(row -> row.parts().getFirst().key().hashCode()))
+                .orElse(null);
     }
 
     /** Whether a placeholder is the id of no row, but some row has it or has had it. */
