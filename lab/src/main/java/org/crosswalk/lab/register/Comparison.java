@@ -1,20 +1,13 @@
 package org.crosswalk.lab.register;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.crosswalk.lab.scenario.Scenario;
-import org.crosswalk.lab.sim.Cluster;
-import org.crosswalk.lab.sim.Observer;
-import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
@@ -25,7 +18,7 @@ final class Comparison {
     private record Undoable(String peer, String transaction, Model before, boolean takesAway) {}
 
     private final Consortium consortium;
-    private final Cluster cluster;
+    private final Campuses campuses;
     private final List<Undoable> undoable = new ArrayList<>();
     private Model model;
     private int ids = 100;
@@ -34,13 +27,7 @@ final class Comparison {
     Comparison(Consortium consortium, long seed) {
         this.consortium = consortium;
         model = new Model(consortium);
-        try {
-            cluster = new Cluster(Scenario.networkOf(consortium.setting()), seed, Timing.USUAL, new Observer() {});
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        cluster.startAll();
-        cluster.runUntilQuiet();
+        campuses = new Campuses(consortium, seed);
     }
 
     int commits() {
@@ -51,14 +38,10 @@ final class Comparison {
     Optional<Difference> play(List<Turn> turns) {
         Stream<Turn> returns =
                 consortium.shapes().keySet().stream().map(peer -> new Turn(peer, Turn.Deed.ONLINE, List.of()));
-        try {
-            return Stream.concat(turns.stream(), returns)
-                    .map(this::take)
-                    .flatMap(Optional::stream)
-                    .findFirst();
-        } catch (AssertionError e) {
-            return Optional.of(new Difference("failure", Throwables.getStackTraceAsString(e)));
-        }
+        return Stream.concat(turns.stream(), returns)
+                .map(this::take)
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     private Optional<Difference> take(Turn turn) {
@@ -71,7 +54,7 @@ final class Comparison {
     }
 
     private Optional<Difference> setOffline(String peer, boolean isOffline) {
-        cluster.host(peer).setOffline(isOffline);
+        campuses.setOffline(peer, isOffline);
         model.setOffline(isOffline ? peer : null);
         undoable.clear();
         return compareAll();
@@ -82,7 +65,7 @@ final class Comparison {
             return Optional.empty();
         }
         Model before = model.copy();
-        Desk desk = desk(peer);
+        Desk desk = campuses.desk(peer);
         List<Edit> edits = new ArrayList<>();
         for (Act act : acts) {
             if (model.allows(peer, act) && !changesAnothersId(peer, act, desk)) {
@@ -93,7 +76,7 @@ final class Comparison {
         if (edits.isEmpty()) {
             return Optional.empty();
         }
-        Outcome outcome = cluster.commit(peer, null, edits);
+        Outcome outcome = campuses.commit(peer, edits);
         if (outcome instanceof Outcome.Committed answer) {
             boolean takesAway = acts.stream()
                     .anyMatch(
@@ -117,7 +100,7 @@ final class Comparison {
             return Optional.empty();
         }
         Undoable last = undoable.getLast();
-        Outcome outcome = cluster.commit(peer, null, List.of(new Edit.Undo(last.transaction, null, List.of())));
+        Outcome outcome = campuses.undo(peer, last.transaction);
         boolean mayBeAccepted = last.takesAway && consortium.policy() == Consortium.Policy.ACCEPT_DELETES;
         if (outcome instanceof Outcome.Refused refusal
                 && (mayBeAccepted || refusal.message().contains("left nothing to undo"))) {
@@ -136,7 +119,7 @@ final class Comparison {
     }
 
     private Optional<Difference> compareAll() {
-        cluster.runUntilQuiet();
+
         return consortium.shapes().keySet().stream()
                 .filter(peer -> !waits(peer))
                 .map(this::compare)
@@ -146,21 +129,17 @@ final class Comparison {
 
     private boolean waits(String peer) {
         return model.offline() != null
-                && holds(peer).stream().anyMatch(hold -> hold.reason().equals("waiting_for_peer"));
-    }
-
-    private List<Hold> holds(String peer) {
-        return cluster.host(peer).engine().held(null, 100);
+                && campuses.holds(peer).stream().anyMatch(hold -> hold.reason().equals("waiting_for_peer"));
     }
 
     private Optional<Difference> compare(String peer) {
-        if (!holds(peer).isEmpty()) {
-            Hold first = holds(peer).getFirst();
+        if (!campuses.holds(peer).isEmpty()) {
+            Hold first = campuses.holds(peer).getFirst();
             return Optional.of(new Difference("held as " + first.reason(), "at " + peer + ", " + first.message()));
         }
         Map<Name, Map<String, Value>> expected =
                 Maps.transformValues(model.shownAt(peer).rows(), Register.Row::cells);
-        Map<Name, Map<String, Value>> shown = desk(peer).cells();
+        Map<Name, Map<String, Value>> shown = campuses.desk(peer).cells();
         for (Name name : Sets.union(expected.keySet(), shown.keySet())) {
             if (!Objects.equals(expected.get(name), shown.get(name))) {
                 String kind = !shown.containsKey(name) ? "missing " : expected.containsKey(name) ? "wrong " : "extra ";
@@ -175,12 +154,6 @@ final class Comparison {
             }
         }
         // No mapping computes anything, so nothing is in dispute.
-        return cluster.host(peer).engine().status().stopped().stream()
-                .findFirst()
-                .map(mapping -> new Difference("stopped", mapping));
-    }
-
-    private Desk desk(String peer) {
-        return new Desk(cluster.host(peer).tables(), consortium.shape(peer));
+        return campuses.stopped(peer).stream().findFirst().map(mapping -> new Difference("stopped", mapping));
     }
 }

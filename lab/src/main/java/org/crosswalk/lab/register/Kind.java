@@ -6,9 +6,12 @@ import java.util.Locale;
 
 /** A table that every campus has. */
 enum Kind {
-    STUDENT(ImmutableList.of("no"), ImmutableList.of("name")),
-    COURSE(ImmutableList.of("code"), ImmutableList.of("title")),
-    EXAM(ImmutableList.of("student", "course"), ImmutableList.of("grade", "remark"));
+    STUDENT(ImmutableList.of("no"), ImmutableList.of("name", Kind.TRACER)),
+    COURSE(ImmutableList.of("code"), ImmutableList.of("title", Kind.TRACER)),
+    EXAM(ImmutableList.of("student", "course"), ImmutableList.of("grade", "remark", Kind.TRACER));
+
+    /** The last cell of each row. Nobody edits it. */
+    static final String TRACER = "tracer";
 
     static final List<Kind> PARENTS = List.of(STUDENT, COURSE);
 

@@ -23,7 +23,10 @@ public final class OneDatabaseCommand implements Callable<Integer> {
     private List<Path> files = new ArrayList<>();
 
     @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-    private Mix mix = Mix.KEYS;
+    private Mix mix = Mix.MOVES;
+
+    @Option(names = "--judge", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    private Judge judge = Judge.ONE_DATABASE;
 
     @Option(names = "--seeds", paramLabel = "N", description = "How many (default: ${DEFAULT-VALUE}).")
     private int seeds = 100;
@@ -39,7 +42,7 @@ public final class OneDatabaseCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        int failed = files.isEmpty() ? report(mix.name(), seed -> RandomHistory.of(mix, seed)) : 0;
+        int failed = files.isEmpty() ? report(mix.name(), seed -> judge.draw(mix, seed)) : 0;
         for (Path file : files) {
             History history = History.parse(Files.readString(file));
             failed += report(file.toString(), _ -> history);
@@ -50,7 +53,7 @@ public final class OneDatabaseCommand implements Callable<Integer> {
     private int report(String title, LongFunction<History> histories) {
         List<Failure> failures = LongStream.range(firstSeed, firstSeed + seeds)
                 .parallel()
-                .mapToObj(seed -> Failure.of(histories.apply(seed), seed))
+                .mapToObj(seed -> judge.play(histories.apply(seed), seed))
                 .flatMap(Optional::stream)
                 .toList();
         System.out.printf("%s: %d of %d seeds differ%n", title, failures.size(), seeds);

@@ -48,6 +48,32 @@ final class RandomHistory {
         return new History(drawn.consortium, drawn.turns);
     }
 
+    /** With no outage and no visits, but a third of its transactions are made by some other peer than the model would allow. */
+    static History unruly(Mix mix, long seed) {
+        History orderly = of(mix, seed);
+        Consortium drawn = orderly.consortium();
+        List<String> peers = List.copyOf(drawn.shapes().keySet());
+        SplittableRandom random = new SplittableRandom(~seed);
+        List<Turn> turns = new ArrayList<>();
+        for (Turn turn : orderly.turns()) {
+            if (turn.deed() == Turn.Deed.UNDO) {
+                turns.add(new Turn(turns.getLast().peer(), turn.deed(), List.of()));
+            } else if (turn.acts().stream().anyMatch(act -> act.verb() != Act.Verb.ENROL)) {
+                turns.add(new Turn(
+                        random.nextInt(3) == 0 ? peers.get(random.nextInt(peers.size())) : turn.peer(),
+                        turn.deed(),
+                        turn.acts().stream()
+                                .filter(act -> act.verb() != Act.Verb.ENROL)
+                                .toList()));
+            }
+        }
+        return new History(
+                drawn.policy() == Consortium.Policy.VISITS
+                        ? new Consortium(drawn.shapes(), drawn.links(), Consortium.Policy.PLAIN)
+                        : drawn,
+                turns);
+    }
+
     private Consortium consortium() {
         String links = pick(NETWORKS);
         Map<String, Shape> shapes = new LinkedHashMap<>();
@@ -121,9 +147,10 @@ final class RandomHistory {
     /** One edit, or the three of a swap. */
     private List<Act> acts(Register shown) {
         Name row = name(pick(List.of(Kind.STUDENT, Kind.COURSE, Kind.EXAM, Kind.EXAM, Kind.EXAM)));
-        String column = pick(row.kind().cells);
+        String column = pick(row.kind().cells.subList(0, row.kind().cells.indexOf(Kind.TRACER)));
         return switch (random.nextInt(20)) {
-            case 0, 1, 2, 3, 4 -> List.of(new Act(Act.Verb.ENTER, row, Map.of(column, value(column))));
+            case 0, 1, 2, 3, 4 ->
+                List.of(new Act(Act.Verb.ENTER, row, Map.of(column, value(column), Kind.TRACER, value(Kind.TRACER))));
             case 5, 6 -> List.of(new Act(Act.Verb.DELETE, row, Map.of()));
             case 7, 8, 9 -> rename(row, name(row.kind()), shown);
             case 10 -> List.of(new Act(Act.Verb.ID, row, Map.of()));

@@ -34,7 +34,7 @@ enum Shape {
     String schema() {
         return parent(Kind.STUDENT)
                 + parent(Kind.COURSE)
-                + "CREATE TABLE exam (%s%s, %s, grade INTEGER, remark TEXT, %s (student, course));"
+                + "CREATE TABLE exam (%s%s, %s, grade INTEGER, remark TEXT, tracer TEXT, %s (student, course));"
                         .formatted(
                                 examsHaveIds ? "id INTEGER PRIMARY KEY, " : "",
                                 reference(Kind.STUDENT),
@@ -46,7 +46,7 @@ enum Shape {
         String key = parentsHaveIds
                 ? "id INTEGER PRIMARY KEY, " + kind.code() + " TEXT NOT NULL UNIQUE"
                 : kind.code() + " TEXT PRIMARY KEY";
-        return "CREATE TABLE %s (%s, %s TEXT); ".formatted(kind, key, kind.cells.getFirst());
+        return "CREATE TABLE %s (%s, %s TEXT, tracer TEXT); ".formatted(kind, key, kind.cells.getFirst());
     }
 
     String reference(Kind parent) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class OneDatabaseTest {
@@ -48,10 +48,10 @@ class OneDatabaseTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Mix.class)
-    void soDoRandomOnes(Mix mix) {
+    @CsvSource({"ONE_DATABASE, UNDOS", "ONE_DATABASE, KEYS", "ONE_DATABASE, MOVES", "TRACERS, MOVES", "TWINS, MOVES"})
+    void noJudgeObjectsToRandomOnes(Judge judge, Mix mix) {
         assertThat(LongStream.range(0, RANDOM_HISTORIES)
-                        .mapToObj(seed -> Failure.of(RandomHistory.of(mix, seed), seed))
+                        .mapToObj(seed -> judge.play(judge.draw(mix, seed), seed))
                         .flatMap(Optional::stream))
                 .isEmpty();
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,14 @@ final class Orphans {
     }
 
     boolean goesOnElsewhere(Rel rel, Life ghost) {
-        return ghost.births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+        return goesOnElsewhere(rel, ghost.births, ghost.left);
+    }
+
+    boolean goesOnElsewhere(Rel rel, Stamps births, Tau since) {
+        return births.any(birth -> world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
                 .anyMatch(key -> world.state(rel, key).live(rel) instanceof Life next
                         && next.birth.equals(birth)
-                        && next.since.isAtLeast(ghost.left)));
+                        && next.since.isAtLeast(since)));
     }
 
     /** The later row that has the ghost's edits, a live one if possible; or null. */

@@ -329,8 +329,11 @@ public final class Tables {
                 .toList();
     }
 
-    /** Whether a row of another moment is still live under its key. */
+    /** Whether a row of another moment is live, under its key or under a new id. With a new number it no longer meets the rows that it met. */
     boolean livesOn(Image row) {
-        return current(row) instanceof Image now && now.life().isLive();
+        return (current(row) instanceof Image now && now.life().isLive())
+                || (row.rel().isParent
+                        && !row.rel().table.uniques().isEmpty()
+                        && new Orphans(this).goesOnElsewhere(row.rel(), row.life().births, Tau.NONE));
     }
 }

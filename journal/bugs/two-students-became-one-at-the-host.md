@@ -1,0 +1,11 @@
+# Two students became one at the host
+
+**Found by** a tester who had not written the code.
+
+**How it showed.** One transaction renumbered the first a second time, and registered the other under her first number.
+
+**Cause.** A reused code was given the id that had gone on with its first owner, or its children were looked up before it had an id of its own.
+
+**Fix.** `IdChoice` keeps such an id taken, and works out a parent's id before its child's. See [when two rows are one](../when-two-rows-are-one.md).
+
+**Test.** `lab/histories/a-first-number-is-used-again-beside-a-second-renumbering.history`

@@ -1,0 +1,32 @@
+package org.crosswalk.lab.register;
+
+import com.google.common.base.Throwables;
+import java.util.Optional;
+
+/** The ways to tell that a history has gone wrong. */
+enum Judge {
+    ONE_DATABASE,
+    TRACERS,
+    TWINS;
+
+    /** Those that need no model get histories in which any peer does anything. */
+    History draw(Mix mix, long seed) {
+        return this == ONE_DATABASE ? RandomHistory.of(mix, seed) : RandomHistory.unruly(mix, seed);
+    }
+
+    Optional<Failure> play(History history, long seed) {
+        return difference(history, seed).map(difference -> new Failure(this, history, seed, difference));
+    }
+
+    private Optional<Difference> difference(History history, long seed) {
+        try {
+            return switch (this) {
+                case ONE_DATABASE -> new Comparison(history.consortium(), seed).play(history.turns());
+                case TRACERS -> Tracers.judge(history, seed);
+                case TWINS -> Twins.judge(history, seed);
+            };
+        } catch (AssertionError e) {
+            return Optional.of(new Difference("failure", Throwables.getStackTraceAsString(Throwables.getRootCause(e))));
+        }
+    }
+}
