@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.crosswalk.model.value.Tau;
@@ -30,7 +31,41 @@ final class IdChoice {
 
     /** Whether the code has come into use in this transaction, or has passed from one row to another. */
     boolean isDue(State state, State earlier) {
-        return names.isClaimed(state) && (!names.isClaimed(earlier) || hasMovedAway(earlier.live(rel)));
+        return names.isClaimed(state)
+                && (!names.isClaimed(earlier) || hasMovedAway(earlier.live(rel)) || hasMovedIn(state.live(rel)));
+    }
+
+    private boolean hasMovedIn(@Nullable Life life) {
+        return life != null && life.since.equals(txn) && life.isMoved() && formerSelf(life) != null;
+    }
+
+    /** The row that this one was under another code. Its copies by longer routes may not have left that yet. */
+    private Image.@Nullable Piece formerSelf(Life life) {
+        if (new Succession(world, rel).predecessor(new Image.Piece(List.of(code), life), life.since)
+                instanceof Image.Piece earlier) {
+            return earlier;
+        }
+        List<Image.Piece> leaving = names.withBirth(life.birth)
+                .filter(other -> !other.key().equals(List.of(code))
+                        && world.before(txn).state(rel, other.key()).live(rel) instanceof Life was
+                        && other.life().statements.stream()
+                                .noneMatch(support -> support.claim()
+                                        .route()
+                                        .equals(was.statements
+                                                .getFirst()
+                                                .claim()
+                                                .route())))
+                .toList();
+        return leaving.size() == 1 ? leaving.getFirst() : null;
+    }
+
+    private List<Value> nameOf(Image row) {
+        return !row.life().isLive()
+                ? names.nameOf(row)
+                : Arrays.stream(rel.byName().columns())
+                        .mapToObj(column -> tables.binding.resolve(
+                                meant(column, row.winner(column).value())))
+                        .toList();
     }
 
     /** Whether this row has gone on under another code in this transaction. */
@@ -53,7 +88,7 @@ final class IdChoice {
                     ? List.of()
                     : world.state(rel, key).lives(rel);
             if (!lives.isEmpty()
-                    && names.nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
+                    && nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
                             .equals(name)) {
                 Value id = before.binding.localAt(key.getFirst(), lives.getFirst().left);
                 boolean isCurrent =
@@ -65,8 +100,7 @@ final class IdChoice {
             return chosen;
         } else if (state.live(rel) instanceof Life life
                 && life.isMoved()
-                && new Succession(world, rel).predecessor(new Image.Piece(List.of(code), life), life.since)
-                        instanceof Image.Piece earlier
+                && formerSelf(life) instanceof Image.Piece earlier
                 && Unknown.CODE.is(earlier.key().getFirst())) {
             return before.binding.local(earlier.key().getFirst());
         }
