@@ -40,6 +40,7 @@ final class OwnCopies {
         this.log = log;
         replication = new Replication(self, log, 2, neighbours, forwarding::deposit);
         recopying = new Recopying(self, batch, log, 2, neighbours);
+        recopying.load();
         askedToPass = new Tau[neighbours.size()];
         Arrays.fill(askedToPass, Tau.NONE);
         if (batch.get(key()) instanceof byte[] record) {

@@ -30,6 +30,10 @@ final class Recopying implements Entries {
                 neighbours,
                 (keeper, stamp, encrypted) ->
                         DepositSection.DEPOSIT_AGAIN.sayTo(keeper).tau(stamp).bytes(encrypted));
+    }
+
+    /** For a log that has been copied from here before. */
+    void load() {
         if (batch.get(key(origin)) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             last = in.tau();

@@ -38,6 +38,7 @@ final class Relay implements Entries {
             Decoder in = new Decoder(record);
             last = in.tau();
             replication.read(in);
+            recopying.load();
         }
     }
 
