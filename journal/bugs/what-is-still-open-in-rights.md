@@ -7,5 +7,5 @@ All were found by reading, but the first, which a test showed.
 | A refused student does not come in under a free number while a refused exam refers to her outside its key | Her new key updates the exam, and that builds on its refused insert. Delete the exam, and enter it again | `RefusedDeleteTest` |
 | A retired peer that is put back is sent what came and went meanwhile | Its mappings get no break, which would take the old values from under its holds | `RemovedByAnEditionTest` |
 | A new mapping sends former values, if its source's clock is ahead and it loses its disk before it has the edition | A recovery cannot tell which logged stamps came before the edition. Starting after all of them would cut the past of a peer that had taken it | `AddedByAnEditionTest` |
-| A neighbour with altered code can give a value to any placeholder, and write in the name of any origin that feeds it | Values are not signed. An honest relay tells of any placeholder that it has passed on, and no narrower check was tried | none. `ImpostorTest.aRelayCanInventRowsOfAnOriginThatFeedsIt` shows the second |
+| A neighbour with altered code can give a value to any placeholder, and write in the name of any origin that feeds it | Values are not signed. An honest relay tells of any placeholder that it has passed on, and no narrower check was tried | `FrameChecksTest`. `ImpostorTest.aRelayCanInventRowsOfAnOriginThatFeedsIt` shows the second |
 | A laptop with altered files goes on changing a row that it was once sent | [No campus can tell](../rights-of-laptops.md#what-no-campus-can-tell) that from honest work offline | `RowsThatHaveLeftTest` |

@@ -54,6 +54,7 @@ final class Semester implements Observer {
     private final Set<String> away = new HashSet<>();
     private final ListMultimap<Holder, String> committed = ArrayListMultimap.create();
     private final Set<String> accepted = new HashSet<>();
+    private final Set<String> everRefused = new HashSet<>();
     private final Set<String> ofLaptops = new HashSet<>();
     /** Words, by peer. */
     private final SetMultimap<String, String> sent = HashMultimap.create();
@@ -243,6 +244,8 @@ final class Semester implements Observer {
 
     private void judge() {
         List<String> refused = refused();
+        // A refusal also leaves the list while later edits replace it.
+        everRefused.addAll(refused);
         require(refused.stream().noneMatch(accepted::contains), "what was accepted stays so", refused);
         require(!isCareful || hasHeld || refused.isEmpty(), "an edit within the rights is accepted", refused);
         // What is held is passed on, and a laptop may show a row that it has been told is gone.
@@ -252,7 +255,7 @@ final class Semester implements Observer {
         for (Holder laptop : laptops) {
             if (away.isEmpty()) {
                 committed.get(laptop).stream()
-                        .filter(txn -> !refused.contains(txn))
+                        .filter(txn -> !everRefused.contains(txn))
                         .forEach(accepted::add);
             }
             laptop.readable(faculty.sheets("north"))

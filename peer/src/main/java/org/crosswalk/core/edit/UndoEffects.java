@@ -1,13 +1,18 @@
 package org.crosswalk.core.edit;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -60,7 +65,8 @@ public final class UndoEffects {
     /** A correction follows its row to the keys that its origin gives it, and an own row goes to one that a correction gives it. */
     private void addLaterKeys(Tables tables, Rel rel, List<Value> key, Set<List<Value>> reached) {
         for (Life life : world.state(rel, key).lives(rel)) {
-            for (List<Value> other : world.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth())))) {
+            for (List<Value> other : Iterables.concat(
+                    world.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth()))), correctedKeys(rel, key, life))) {
                 if (tables.row(rel, other) instanceof Image heir
                         && Stream.concat(heir.parts().stream(), Stream.ofNullable(heir.own()))
                                 .anyMatch(part -> part.key().equals(key))) {
@@ -68,6 +74,22 @@ public final class UndoEffects {
                 }
             }
         }
+    }
+
+    /** Each key that the corrections of its key columns may give it. */
+    private static List<List<Value>> correctedKeys(Rel rel, List<Value> key, Life life) {
+        return Lists.cartesianProduct(IntStream.of(rel.key)
+                .mapToObj(column -> Streams.concat(
+                                Stream.of(key.get(rel.keyPlace[column])),
+                                life.patches().stream()
+                                        .flatMap(patch -> Stream.ofNullable(patch.cell(column)))
+                                        .map(Cell::value),
+                                life.marks().stream()
+                                        .filter(mark -> mark.column() == column)
+                                        .map(mark -> mark.cell().value()))
+                        .distinct()
+                        .toList())
+                .toList());
     }
 
     private static Map<List<Value>, Image> rows(Tables tables, Rel rel, Set<List<Value>> keys) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.crosswalk.core.edit.UndoEffects;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -164,7 +165,7 @@ final class LaptopRights {
         return mayWithdraw(change, key, past)
                 && (cells.isEmpty()
                         || isKnownPlaceholder(change, key, cells, past)
-                        || mayWrite(change, key, cells, past));
+                        || (mayWrite(change, key, cells, past) && mayFollowAHiddenRow(change, key, cells, past)));
     }
 
     private boolean mayWrite(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
@@ -185,13 +186,23 @@ final class LaptopRights {
         } else if (!past.rows(rel, rel.table.key(), key).isEmpty()) {
             return wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> allowsEdit(row, cells, past));
         }
-        // What mappings have said of a row since it was deleted at the campus counts in the next one under its key.
-        return allowsResult(rel, newRow(change, key), cells, past)
-                && (change.kind != State.START
-                        || past.last().ghosts(rel, key).stream()
-                                .noneMatch(ghost -> ghost.life().isHidden())
-                        || !(past.after(change).row(rel, key) instanceof Image result)
-                        || allowsResult(rel, result.values(), cells, past));
+        return allowsResult(rel, newRow(change, key), cells, past);
+    }
+
+    /** What mappings have said of a row since it was deleted at the campus counts in the next one under its key. */
+    private boolean mayFollowAHiddenRow(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
+        Rel rel = change.rel;
+        return change.kind != State.START
+                || !change.body.exists()
+                || past.last().row(rel, key) != null
+                || past.last().ghosts(rel, key).stream()
+                        .noneMatch(ghost -> ghost.life().isHidden())
+                || !(past.after(change).row(rel, key) instanceof Image result)
+                || allowsResult(
+                        rel,
+                        result.values(),
+                        cells.keySet().stream().collect(Collectors.toMap(c -> c, c -> result.values()[c])),
+                        past);
     }
 
     /** An insert becomes one with whatever row has its key. It also takes the children of one whose delete is held for them. */
@@ -202,7 +213,8 @@ final class LaptopRights {
                 : past.fromTheStart()
                         .versions(rel, rel.table.key(), key)
                         .findFirst()
-                        .filter(last -> !births(last).contains(change.body.birth()))
+                        .filter(last -> !births(last).contains(change.body.birth())
+                                || (change.kind == State.START && change.body.is(Claim.MOVED) && !hasEntered(last)))
                         .filter(last -> !past.rows(rel, rel.table.key(), key).isEmpty() || hasChildren(last, past))
                         .orElse(null);
     }

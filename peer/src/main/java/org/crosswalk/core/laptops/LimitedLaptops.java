@@ -258,21 +258,21 @@ public final class LimitedLaptops implements Replay.Screen {
         boolean isAllowed = true;
         for (Change whole : doubtful) {
             Change change = LaptopChange.withoutEchoes(whole, place.laptop(), past);
-            long hash = LaptopChange.hash(change);
+            List<Long> hashes = List.of(LaptopChange.hash(whole), LaptopChange.hash(change));
             List<List<Long>> met = laptop.rights
                     .birthsMet(change, past)
                     .map(births -> births.stream().map(Tau::hash).toList())
                     .toList();
-            if (old.accepted().contains(hash)
+            if (!Collections.disjoint(old.accepted(), hashes)
                     && (old.edition() != edition
                             || met.stream().noneMatch(births -> Collections.disjoint(old.accepted(), births)))) {
                 continue;
             }
             if (laptop.rights.isNoNews(whole, past) || laptop.rights.allows(change, past.asKnownAt(old))) {
-                accepted.add(hash);
+                accepted.addAll(hashes);
                 met.forEach(accepted::addAll);
             } else {
-                accepted.remove(hash);
+                hashes.forEach(accepted::remove);
                 isAllowed = false;
             }
         }

@@ -18,6 +18,7 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrameChecksTest {
     private final Link south = new Link("south", 1, 0, false, false, Tau.NONE, null);
@@ -35,16 +36,28 @@ class FrameChecksTest {
 
     @Test
     void aNeighbourGivesNoRowAsAPlaceholderParent() {
+        byte[] body = withoutAMapping(List.of(new Value.Int(plan.rel("student").index), Value.NULL), new Value.Int(7));
+        assertThatThrownBy(() -> new FrameChecks(plan).message(south, body)).hasMessageContaining("no mapping gives");
+    }
+
+    @Test
+    @ExpectedToFail("any neighbour may speak of any placeholder")
+    void oneThatSendsNoRowsSpeaksOfNoPlaceholder() {
+        byte[] body = withoutAMapping(List.of(), new Value.Placeholder(1, 1));
+        assertThatThrownBy(() -> new FrameChecks(plan).message(south, body))
+                .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    private byte[] withoutAMapping(List<Value> subject, Value key) {
         Tau wave = Tau.stamp(Tau.clockAt(1), south.peer);
         Packing packing = new Packing(wave);
         Encoder change = new Encoder().tau(wave, wave).octet(State.START).number(Plan.SCOUT);
-        packing.write(change, List.of(new Value.Int(plan.rel("student").index), Value.NULL));
-        packing.write(change, List.of(new Value.Int(7)));
+        packing.write(change, subject);
+        packing.write(change, List.of(key));
         packing.write(change.flag(false), Claim.NOTHING);
         List<Change> changes =
                 List.of(Change.read(new Decoder(change.signed(1).number(0).toBytes()), wave));
-        byte[] body = new Message(0, wave, Tau.NONE, List.of(), changes).encode();
-        assertThatThrownBy(() -> new FrameChecks(plan).message(south, body)).hasMessageContaining("no mapping gives");
+        return new Message(0, wave, Tau.NONE, List.of(), changes).encode();
     }
 
     @Test

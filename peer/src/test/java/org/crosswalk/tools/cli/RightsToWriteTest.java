@@ -106,6 +106,15 @@ class RightsToWriteTest extends WithClerks {
     }
 
     @Test
+    void alsoIfThatHasOnlyFollowedItsStudent() throws Exception {
+        registry.commit("south", "INSERT INTO exam VALUES (3, 'B1', NULL, 9)");
+        Clerk ada = clerk("ada", "write exam where student = 3");
+        String undo = undo(ada.edit(update("exam", "'student': 3, 'course': 'B1'", "'grade': 4")), "");
+        north("UPDATE student SET id = 4 WHERE id = 3");
+        assertThat(ada.edit(undo)).startsWith(FORBIDDEN);
+    }
+
+    @Test
     void halfAnUndoOfANewKeyDeletesNothing() throws Exception {
         Clerk ada = clerk("ada", "write exam(student, course, grade) where course = 'L101'");
         String move = ada.edit(update("exam", HERS, "'student': 3"));
