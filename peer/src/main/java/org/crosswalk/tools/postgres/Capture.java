@@ -19,6 +19,12 @@ import org.crosswalk.model.value.Value;
 final class Capture implements Lane {
     private static final int ROWS_AT_A_TIME = 16_000;
 
+    /** A column's version changes with ALTER COLUMN, which may give the rows other keys, and not with VACUUM FULL. */
+    private static final String KEY_VERSIONS = """
+            SELECT conrelid, concat_ws(' ', conrelid, attnum, a.xmin) AS version FROM pg_constraint
+              JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
+            WHERE contype = 'p' AND conrelid IN (SELECT prrelid FROM pg_publication_rel)""";
+
     private final Session session;
     private final Session marker;
     private final Installation installation;
@@ -46,6 +52,8 @@ final class Capture implements Lane {
                     + (hasLog ? "does not tell all that has become of them." : "is lost."));
             compare(hasLog && salvageTheLog() ? Outbox.Source.APPLICATIONS : Outbox.Source.LOST_LOG, reporter);
         }
+        session.run("UPDATE crosswalk.state SET key_versions = ARRAY(SELECT version FROM (" + KEY_VERSIONS + ") k)");
+        session.commit();
     }
 
     /** Takes what commits it can, and notes the tables that were truncated after those. Tells whether the log can be read, which it cannot if the publication was dropped. */
@@ -71,13 +79,17 @@ final class Capture implements Lane {
 
     /**
      * Only the log can tell a corrected name from another row. These commits may have done more than it tells, so other campuses show them
-     * together with the comparison. It says nothing of what is done to partitions, whose keys may therefore be other rows' by now.
+     * together with the comparison. It says nothing of what is done to partitions or by ALTER COLUMN, so those keys may be other rows' by now.
      */
     private void takeWhileItFits(String mark) throws SQLException {
+        List<String> rekeyed = session.texts("SELECT conrelid FROM (" + KEY_VERSIONS
+                + ") k, crosswalk.state WHERE (version = ANY (key_versions)) IS NOT TRUE");
         try {
             while (slot.next(mark) instanceof Slot.Commit commit
                     && commit.writes().stream()
-                            .noneMatch(write -> write.shared().isPartitioned())) {
+                            .noneMatch(write -> write.shared().isPartitioned()
+                                    || rekeyed.contains(
+                                            String.valueOf(write.shared().oid())))) {
                 if (!commit.writes().isEmpty()) {
                     var _ = store(List.of(commit));
                     outbox.setInParts(true);

@@ -25,7 +25,8 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
               slot text DEFAULT 'crosswalk_' || md5(gen_random_uuid()::text), own_mark uuid DEFAULT gen_random_uuid(),
               shape text, lsn bigint, event text, round bigint DEFAULT 0, last_dropped text,
               sent_until timestamptz DEFAULT now(), arrived_until timestamptz DEFAULT now());
-            ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false, ADD IF NOT EXISTS truncated bigint[] DEFAULT '{}';
+            ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false, ADD IF NOT EXISTS truncated bigint[] DEFAULT '{}',
+              ADD IF NOT EXISTS key_versions text[];
             CREATE TABLE IF NOT EXISTS crosswalk.set_aside (relation regclass, key text, transaction text, cells jsonb);
             CREATE TABLE IF NOT EXISTS crosswalk.outbox (id uuid PRIMARY KEY, batch bigserial, place text DEFAULT '',
               row_count integer, commits text, transaction text, sent bigint, round bigint, since timestamptz);

@@ -33,12 +33,14 @@ final class OldNews {
     Changes leftOutOf(Changes changes, Outbox.Batch batch) throws SQLException, IOException {
         return switch (batch.source()) {
             case FIRST_COPY -> wasAttachedBefore ? writtenWhileDetached(changes, batch.id()) : changes;
-            case LOST_LOG -> neverSent(changes);
+            case LOST_LOG -> neverSent(changes, batch.id());
             case APPLICATIONS -> changes;
         };
     }
 
-    private Changes neverSent(Changes changes) throws SQLException, IOException {
+    /** Where a transaction that the database has forgotten wrote another value, that may be the later one. So this is listed as orphaned. */
+    private Changes neverSent(Changes changes, UUID id) throws SQLException, IOException {
+        List<RowChange> outdated = new ArrayList<>();
         List<RowChange> news = new ArrayList<>();
         for (RowChange change : changes.list()) {
             List<RowChange> forgotten = new ArrayList<>();
@@ -54,14 +56,26 @@ final class OldNews {
                     news.add(change);
                 }
             } else if (change.before() != null) {
-                List<Integer> sent = change.changedColumns().stream()
-                        .filter(i -> gave(forgotten, i, after))
+                List<Integer> written = change.changedColumns().stream()
+                        .filter(i -> forgotten.stream()
+                                        .anyMatch(past -> past.changedColumns().contains(i))
+                                || gave(forgotten, i, after))
                         .toList();
-                news.add(change.with(SharedTable.withCells(change.before(), sent, after), after));
+                news.add(change.with(SharedTable.withCells(change.before(), written, after), after));
+                if (!written.stream().allMatch(i -> gave(forgotten, i, after))) {
+                    outdated.add(change);
+                }
             } else if (!change.shared().all().stream().allMatch(i -> gave(forgotten, i, after))) {
-                news.add(change);
+                Naming naming = change.shared().naming();
+                boolean wasEntered = !(naming.isDrawn() && naming.names().isEmpty())
+                        && forgotten.stream()
+                                .anyMatch(past -> past.before() == null
+                                        && past.after() != null
+                                        && naming.mayBeOne(after, past.after()));
+                (wasEntered ? outdated : news).add(change);
             }
         }
+        keep(outdated, id);
         return Changes.of(Iterables.filter(news, change -> !change.isEmpty()));
     }
 
@@ -93,7 +107,7 @@ final class OldNews {
                         .add(change);
             }
         }
-        var _ = outbox.orphan(UUID.nameUUIDFromBytes(id.toString().getBytes(StandardCharsets.UTF_8)), outdated);
+        keep(outdated, id);
         // An edit has seen a stand-in, and no placeholder.
         return Changes.of(news)
                 .map(change -> change.isEmpty()
@@ -101,6 +115,10 @@ final class OldNews {
                         : change.with(
                                 Placeholders.withStandIns(change.shared(), change.before(), null),
                                 Placeholders.withStandIns(change.shared(), change.after(), null)));
+    }
+
+    private void keep(List<RowChange> outdated, UUID batch) throws SQLException {
+        var _ = outbox.orphan(UUID.nameUUIDFromBytes(batch.toString().getBytes(StandardCharsets.UTF_8)), outdated);
     }
 
     private List<RowChange> historyOf(RowChange change) throws IOException {

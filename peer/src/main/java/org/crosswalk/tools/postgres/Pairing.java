@@ -72,6 +72,14 @@ final class Pairing {
     /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Null if there are none. */
     @Nullable
     String pairs(SharedTable shared) throws SQLException {
+        // In the hope of an early difference, the planner would read one relation again for each row of the other.
+        session.run("SET LOCAL enable_nestloop = off");
+        String pairs = find(shared);
+        session.run("SET LOCAL enable_nestloop = on");
+        return pairs;
+    }
+
+    private @Nullable String find(SharedTable shared) throws SQLException {
         String other = "(SELECT %s FROM %s)"
                 .formatted(
                         each(

@@ -1,8 +1,6 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +10,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class PeerLives {
 
         /** The last that it has had. */
         RowKey key;
+
+        /** The last that a step has told. */
+        private @Nullable List<Value> values;
 
         private Life(SharedTable shared, RowKey key, boolean isFirst) {
             this.shared = shared;
@@ -92,27 +96,51 @@ final class PeerLives {
     /** Of several rows that one insert has made, each is the one whose key is most like its own. Takes those that it pairs from the leavers. */
     private static Map<RowKey, Life> pair(Set<Life> leavers, List<PeerChanges.Row> comers) {
         Map<RowKey, Life> pairs = new HashMap<>();
-        Set<Integer> places =
-                ContiguousSet.closedOpen(0, comers.getFirst().key().values().size());
+        SharedTable shared = comers.getFirst().shared();
+        Set<Integer> places = ContiguousSet.closedOpen(0, shared.key().size());
         for (int alike = places.size(); alike >= 0 && !leavers.isEmpty(); alike--) {
             for (Set<Integer> some : Sets.combinations(places, alike)) {
                 List<Integer> same = List.copyOf(some);
-                var old = Multimaps.index(leavers, life -> SharedTable.pick(life.key.values(), same));
-                Multimaps.index(
-                                Iterables.filter(comers, row -> !pairs.containsKey(row.key())),
-                                row -> SharedTable.pick(row.key().values(), same))
-                        .asMap()
-                        .forEach((values, rows) -> {
-                            if (rows.size() == 1 && old.get(values).size() == 1) {
-                                pairs.put(
-                                        rows.iterator().next().key(),
-                                        old.get(values).getFirst());
-                                leavers.remove(old.get(values).getFirst());
-                            }
-                        });
+                pairBy(
+                        life -> SharedTable.pick(life.key.values(), same),
+                        row -> SharedTable.pick(row.key().values(), same),
+                        leavers,
+                        comers,
+                        pairs);
             }
         }
+        // Rows that get their ids together have nothing of their keys in common.
+        List<Integer> plain = shared.all().stream()
+                .filter(i -> !shared.key().contains(i)
+                        && shared.table().foreignKeys().stream()
+                                .noneMatch(key -> key.columns().contains(i)))
+                .toList();
+        pairBy(
+                life -> life.values == null ? life : SharedTable.pick(life.values, plain),
+                row -> SharedTable.pick(Objects.requireNonNull(row.values()), plain),
+                leavers,
+                comers,
+                pairs);
         return pairs;
+    }
+
+    /** Adds the pairs that alone have some sign. */
+    private static void pairBy(
+            Function<Life, Object> signBefore,
+            Function<PeerChanges.Row, Object> signAfter,
+            Set<Life> leavers,
+            List<PeerChanges.Row> comers,
+            Map<RowKey, Life> pairs) {
+        Map<Object, List<Life>> old = leavers.stream().collect(Collectors.groupingBy(signBefore));
+        comers.stream()
+                .filter(row -> !pairs.containsKey(row.key()))
+                .collect(Collectors.groupingBy(signAfter))
+                .forEach((sign, rows) -> {
+                    if (rows.size() == 1 && old.get(sign) instanceof List<Life> alike && alike.size() == 1) {
+                        pairs.put(rows.getFirst().key(), alike.getFirst());
+                        leavers.remove(alike.getFirst());
+                    }
+                });
     }
 
     private Life begin(PeerChanges.Row row) {
@@ -130,6 +158,7 @@ final class PeerLives {
             life.states.pollLastEntry();
         }
         life.key = key;
+        life.values = values == null ? life.values : values;
         life.states.put(step, values);
         holders.computeIfAbsent(key, _ -> new TreeMap<>()).put(step, values == null ? null : life);
     }

@@ -147,7 +147,9 @@ final class UnsharedValues {
     }
 
     /** The transactions that support a row, and are held or are not. */
-    private Set<String> inserts(RowChange row, boolean areHeld) throws IOException {
+    private Set<String> inserts(RowChange row, boolean areHeld) throws SQLException, IOException {
+        // A session that has locks is ended if it stays silent.
+        session.run("SELECT");
         return remote.why(row.shared().table(), row.key().values())
                 .path("existence")
                 .valueStream()

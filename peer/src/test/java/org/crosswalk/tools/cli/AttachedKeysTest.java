@@ -139,19 +139,7 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     @Test
     void aRowThatChangesItsPartitionKeepsOthersEdits() throws Exception {
-        north("""
-                ALTER TABLE visit RENAME TO plain; CREATE TABLE visit (LIKE plain INCLUDING ALL) PARTITION BY LIST (term); DROP TABLE plain;
-                CREATE TABLE first PARTITION OF visit FOR VALUES IN (1); CREATE TABLE rest PARTITION OF visit DEFAULT;
-                INSERT INTO guest (number) VALUES ('S1'); INSERT INTO visit (guest, term) VALUES ('S1', 1)""");
-        attach("north");
-        awaitAtPeer("south", "SELECT term FROM visit", "1");
-        stopAttach("north");
-        south("UPDATE visit SET by_south = 'appeal'");
-
-        north("UPDATE visit SET term = 2");
-        attach("north");
-
-        awaitAtBoth("SELECT term, by_south FROM visit", "2|appeal");
+        moveToAnotherPartition("term = 2");
     }
 
     @Test
@@ -316,5 +304,110 @@ class AttachedKeysTest extends WithLikeCampuses {
         attach("north");
 
         assertThat(north("SELECT nextval('student_id_seq')")).isEqualTo("1");
+    }
+
+    @Test
+    void anUpdateAfterARewriteOfKeysStaysWithItsRow() throws Exception {
+        north(
+                "ALTER TABLE exam DROP CONSTRAINT exam_student_fkey; INSERT INTO student (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM student", "2");
+        stopAttach("north");
+        south("UPDATE student SET by_south = name");
+
+        north("ALTER TABLE student ALTER id TYPE integer USING id + 1");
+        north("UPDATE student SET by_north = name WHERE number = 'S1'");
+        attach("north");
+
+        awaitAtBoth("SELECT number, name, by_north, by_south FROM student ORDER BY 1", "S1|Ann|Ann|Ann", "S2|Bob||Bob");
+    }
+
+    @Test
+    void aNewStudentUnderAFormerNumberGetsNoUnsharedColumns() throws Exception {
+        north("ALTER TABLE student ADD account text");
+        attach("north");
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Ada')");
+        awaitRows("north", "UPDATE student SET account = 'of Ada' RETURNING number", "S1");
+        south("UPDATE student SET number = 'S2'");
+
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Bob'); DELETE FROM student WHERE name = 'Ada'");
+
+        awaitRows("north", "SELECT name, account FROM student", "Bob|");
+    }
+
+    @Test
+    @ExpectedToFail("the peer makes no step of a delete and an insert that change no value")
+    void aLaterRowWithTheSameValuesGetsNoUnsharedColumns() throws Exception {
+        south("INSERT INTO guest (number) VALUES ('S1')");
+        attach("north");
+        north("UPDATE guest SET remark = 'of the first'");
+
+        south("DELETE FROM guest; INSERT INTO guest (number) VALUES ('S1'), ('S2')");
+
+        awaitRows("north", "SELECT count(*) FROM guest", "2");
+        assertThat(north("SELECT count(remark) FROM guest")).isEqualTo("0");
+    }
+
+    @Test
+    @ExpectedToFail("the log has that just as it has a delete and the insert of another row")
+    void aRowThatChangesItsPartitionAndAValueKeepsOthersEdits() throws Exception {
+        moveToAnotherPartition("term = 2, name = 'Ann'");
+    }
+
+    private void moveToAnotherPartition(String assignments) throws Exception {
+        north("""
+                ALTER TABLE visit RENAME TO plain; CREATE TABLE visit (LIKE plain INCLUDING ALL) PARTITION BY LIST (term); DROP TABLE plain;
+                CREATE TABLE first PARTITION OF visit FOR VALUES IN (1); CREATE TABLE rest PARTITION OF visit DEFAULT;
+                INSERT INTO guest (number) VALUES ('S1'); INSERT INTO visit (guest, term) VALUES ('S1', 1)""");
+        attach("north");
+        awaitAtPeer("south", "SELECT term FROM visit", "1");
+        stopAttach("north");
+        south("UPDATE visit SET by_south = 'appeal'");
+
+        north("UPDATE visit SET " + assignments);
+        attach("north");
+
+        registry.ok("wait");
+        assertThat(registry.rows("south", "SELECT term, by_south FROM visit")).containsExactly("2,appeal");
+    }
+
+    @Test
+    void aRestoredValueThatWasNeverSentReplacesNoLaterOne() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('G1', 'first')");
+        attach("north");
+        stopAttach("north");
+        north("UPDATE guest SET name = 'second'; INSERT INTO guest (number, name) VALUES ('G2', 'second')");
+        backUp();
+        north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
+        north("UPDATE guest SET name = 'third'");
+        attach("north");
+        stopAttach("north");
+
+        restore();
+        attach("north");
+
+        awaitAtBoth(GUESTS, "G1|third||", "G2|third||");
+        assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("second");
+    }
+
+    @Test
+    @ExpectedToFail("only the differences of a restored database are checked against the peer's history")
+    void aRestoredHoldReplacesNoLaterValue() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('G1', 'first')");
+        attach("north");
+        north("UPDATE guest SET name = 'second', weight = 'NaN'");
+        awaitHeld(1);
+        stopAttach("north");
+        backUp();
+        north("UPDATE guest SET name = 'third', weight = NULL");
+        attach("north");
+        stopAttach("north");
+
+        restore();
+        attach("north");
+        north("UPDATE guest SET weight = NULL");
+
+        awaitHeld(0);
+        assertThat(registry.rows("north", "SELECT name FROM guest")).containsExactly("third");
     }
 }

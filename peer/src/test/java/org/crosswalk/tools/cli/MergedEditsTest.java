@@ -103,6 +103,22 @@ class MergedEditsTest extends WithRegistry {
         assertThat(exams()).containsExactly("1,5,A");
     }
 
+    @Test
+    @ExpectedToFail("the log that the neighbours give back does not say that more was to come")
+    void partsStayHiddenAfterTheirOriginHasLostItsDisk() throws Exception {
+        post("south", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
+        TestNetwork.await("north has the part", () -> client("south").status().onOneDisk() == 0);
+
+        registry.restart("south", scratch.resolve("empty"));
+        TestNetwork.await(
+                "south has recovered",
+                () -> registry.run("sql", "south", "SELECT 1").exitCode() == 0);
+        for (int i = 0; i < 20; i++) {
+            registry.ok("wait");
+            assertThat(exams()).isEmpty();
+        }
+    }
+
     private List<String> exams() {
         return registry.rows("north", "SELECT * FROM exam ORDER BY id");
     }

@@ -34,6 +34,11 @@ class RandomAdministrationTest extends WithLikeCampuses {
         final String home;
         final List<String> tables;
         final Map<String, String> written = new HashMap<>();
+
+        /** In the unshared column, now and in north's backup. */
+        final Map<String, String> remarks = new HashMap<>();
+
+        final Map<String, String> savedRemarks = new HashMap<>();
         String number;
 
         Person(String name, String home, boolean isStudent, String number) {
@@ -57,6 +62,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
     private final StringBuilder story = new StringBuilder();
     private Random random;
     private int count;
+    private boolean hasBackup;
 
     static IntStream seeds() {
         String[] range = System.getProperty("attach.seeds", "1-3").split("-", 2);
@@ -80,6 +86,10 @@ class RandomAdministrationTest extends WithLikeCampuses {
             for (int burst = 0; burst < BURSTS; burst++) {
                 burst();
                 awaitTheModel();
+                if (hasBackup) {
+                    restoreNorth();
+                    awaitTheModel();
+                }
             }
         } catch (AssertionError | SQLException e) {
             throw new AssertionError("seed %d:%n%s%s%s".formatted(seed, story, state("north"), state("south")), e);
@@ -116,7 +126,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
                     .toList();
             switch (random.nextInt(10)) {
                 case 0, 1 -> run(campus, enter(campus, isStudent));
-                case 2, 3, 4, 5 -> write(campus);
+                case 2, 3, 4, 5 -> write(campus, !compares || campus.equals("south"));
                 case 6, 7 -> {
                     if (compares) {
                         administer(campus);
@@ -174,15 +184,15 @@ class RandomAdministrationTest extends WithLikeCampuses {
         return "DELETE FROM %s WHERE name = '%s';".formatted(person.tables.getFirst(), person.name);
     }
 
-    /** The peer refuses a NaN, and the other database its own number. Only her home writes those. */
-    private void write(String campus) throws SQLException {
+    /** The peer refuses a NaN, and the other database its own number. Only her home writes those, and no backup gets any. */
+    private void write(String campus, boolean mayBeRefused) throws SQLException {
         if (people.isEmpty()) {
             return;
         }
         Person person = any(people);
         String table = any(person.tables);
         String value = person.name + "." + ++count;
-        String weight = person.home.equals(campus) && random.nextInt(5) == 0
+        String weight = mayBeRefused && person.home.equals(campus) && random.nextInt(5) == 0
                 ? ", weight = " + any(List.of("'NaN'", "NULL", String.valueOf(1 - CAMPUSES.indexOf(campus))))
                 : "";
         if (!run(
@@ -191,11 +201,13 @@ class RandomAdministrationTest extends WithLikeCampuses {
                                 .formatted(table, campus, value, weight, person.name))
                 .isEmpty()) {
             person.written.put(table + campus, value);
+            person.remarks.put(table + campus, value);
         }
     }
 
     private void administer(String campus) throws Exception {
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(hasBackup ? 4 : 5)) {
+            case 4 -> backUpNorth();
             case 0 -> run(campus, """
                     BEGIN; LOCK student, exam;
                     CREATE TEMPORARY TABLE s AS SELECT *, coalesce(lead(id) OVER (ORDER BY id), min(id) OVER ()) AS next FROM student;
@@ -210,6 +222,29 @@ class RandomAdministrationTest extends WithLikeCampuses {
                         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
             }
             default -> run(campus, "ALTER TABLE %s ADD extra%d text".formatted(any(TABLES), ++count));
+        }
+    }
+
+    private void backUpNorth() throws Exception {
+        stop("north");
+        story.append("north is backed up\n");
+        backUp();
+        hasBackup = true;
+        for (Person person : people) {
+            person.savedRemarks.clear();
+            person.savedRemarks.putAll(person.remarks);
+        }
+    }
+
+    /** All but the unshared columns comes back from the peer. */
+    private void restoreNorth() throws Exception {
+        stop("north");
+        story.append("north is restored\n");
+        restore();
+        hasBackup = false;
+        for (Person person : people) {
+            person.tables.forEach(table ->
+                    person.remarks.put(table + "north", person.savedRemarks.getOrDefault(table + "north", "")));
         }
     }
 
@@ -256,7 +291,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
                             person.number,
                             person.written.getOrDefault(table + "north", ""),
                             person.written.getOrDefault(table + "south", ""),
-                            person.written.getOrDefault(table + campus, "")));
+                            person.remarks.getOrDefault(table + campus, "")));
                 }
             }
             WithAttachedPostgres.awaitText(() -> differences(campus, rows), "");

@@ -115,6 +115,7 @@ abstract class WithTwoDatabases extends WithRegistry {
 
     /** Keeps a copy of north's database, whose attach is stopped. */
     void backUp() throws SQLException {
+        sql("postgres", "DROP DATABASE IF EXISTS backup");
         sql("postgres", "CREATE DATABASE backup TEMPLATE north");
     }
 

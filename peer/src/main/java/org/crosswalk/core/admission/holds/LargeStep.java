@@ -185,7 +185,7 @@ final class LargeStep {
         visibility.with(preview, () -> {
             trial.refresh();
             trial.observer.shown();
-            Map<RowAddress, Image> known = byAddress(TrialRow::imageNow);
+            Map<RowAddress, Image> known = byAddress(item -> item.imageNow);
             List<TrialRow> toCheck = new ArrayList<>(trial.rows());
             for (TrialRow item : trial.rows()) {
                 item.isUntested = checksAll;

@@ -38,19 +38,20 @@ record RowAddress(Rel rel, List<Value> key) {
                 && !isOneRow(before, after);
     }
 
+    /** A ghost among its parts may only have left it an id. */
     private static boolean isOneRow(@Nullable Image before, @Nullable Image after) {
-        return before != null
-                && after != null
-                && (before.life().birth().equals(after.life().birth())
-                        || after.parts().stream()
-                                .anyMatch(part -> before.parts().stream()
-                                        .anyMatch(old -> old.life().isLive()
-                                                && (part.life()
-                                                                .births()
-                                                                .has(old.life().birth())
-                                                        || old.life()
-                                                                .births()
-                                                                .has(part.life().birth())))));
+        if (before == null || after == null) {
+            return false;
+        }
+        return before.life().birth().equals(after.life().birth())
+                || after.parts().stream()
+                        .map(Image.Piece::life)
+                        .filter(life -> life.isLive())
+                        .anyMatch(life -> before.parts().stream()
+                                .map(Image.Piece::life)
+                                .anyMatch(old -> old.isLive()
+                                        && (life.births().has(old.birth())
+                                                || old.births().has(life.birth()))));
     }
 
     /** Never 0 for a row. */

@@ -116,13 +116,13 @@ final class StepMaker {
         Map<RowAddress, Image> before = new HashMap<>();
         Map<RowAddress, @Nullable Image> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
-            boolean isChanged = item.isChanged() || RowAddress.isPassedOn(item.imageBefore, item.imageNow());
+            boolean isChanged = item.isChanged() || RowAddress.isPassedOn(item.imageBefore, item.imageNow);
             if (isChanged && item.imageBefore instanceof Image row) {
                 RowAddress address = RowAddress.of(item.row.rel, row.values());
                 before.put(address, row);
                 after.putIfAbsent(address, null);
             }
-            if (isChanged && item.imageNow() instanceof Image row) {
+            if (isChanged && item.imageNow instanceof Image row) {
                 after.put(RowAddress.of(item.row.rel, row.values()), row);
             }
         }

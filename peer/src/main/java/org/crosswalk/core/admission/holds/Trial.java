@@ -105,6 +105,8 @@ final class Trial {
         TrialRow item = items.get(row.id);
         if (item == null) {
             item = new TrialRow(row, visibility.view(row));
+            item.imageBefore = row.shown;
+            item.imageNow = row.shown;
             items.put(row.id, item);
             weight += row.weight();
         }
@@ -304,6 +306,7 @@ final class Trial {
         }
         for (TrialRow item : looked) {
             item.see(visibility.view(item.row));
+            item.imageNow = item.row.shown;
             item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
             visibility.copies().index(item.row);

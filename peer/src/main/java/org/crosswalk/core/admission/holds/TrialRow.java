@@ -15,9 +15,9 @@ final class TrialRow {
     final Value @Nullable [] before;
 
     /** The rows that have the values before, and now. */
-    final @Nullable Image imageBefore;
+    @Nullable
+    Image imageBefore, imageNow;
 
-    private @Nullable Image imageNow;
     private Value @Nullable [] previous;
     private Value @Nullable [] now;
     private List<Value @Nullable []> between = List.of();
@@ -42,13 +42,6 @@ final class TrialRow {
         this.row = row;
         this.before = before;
         now = before;
-        imageBefore = before == null ? null : row.shown;
-        imageNow = imageBefore;
-    }
-
-    @Nullable
-    Image imageNow() {
-        return imageNow;
     }
 
     Value @Nullable [] now() {
@@ -67,7 +60,7 @@ final class TrialRow {
 
     void see(Value @Nullable [] values) {
         previous = now;
-        imageNow = values == null ? null : row.shown;
+
         if (Arrays.equals(now, values)) {
             return;
         }
