@@ -3,14 +3,17 @@ package org.crosswalk.lab.holds;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -108,8 +111,7 @@ record Followers(Reading reading) {
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
                     + Constraints.text(input.item().key());
-            if (input.kind() != State.END
-                    && reading.asShown(input, reading.shown()).body().needs(txn).any(reading::isHeld)) {
+            if (reading.asShown(input, reading.shown()).body().needs(txn).any(reading::isHeld)) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
@@ -140,7 +142,18 @@ record Followers(Reading reading) {
     }
 
     private boolean isReplacedForReaders(Input input) {
-        return before(input, reading.shown()).missesChange(input.source(), before(input, reading.whole()));
+        Set<Long> real = before(input, reading.whole()).inputs().stream()
+                .map(Statement::source)
+                .collect(Collectors.toSet());
+        return supportingSources(before(input, reading.whole())).contains(input.source())
+                && Collections.disjoint(supportingSources(before(input, reading.shown())), real);
+    }
+
+    private static List<Long> supportingSources(State row) {
+        return row.inputs().stream()
+                .filter(said -> said.claim().exists())
+                .map(Statement::source)
+                .toList();
     }
 
     private static State before(Input input, Receiver peer) {
@@ -151,7 +164,12 @@ record Followers(Reading reading) {
     private boolean endsAHeldMove(Input input) {
         return (input.kind() == State.END || input.kind() == State.START)
                 && before(input, reading.whole()).statementOf(input.source()) instanceof Statement ended
-                && ended.claim().movers().any(reading::isHeld);
+                && ended.claim().exists()
+                && ended.claim().is(Claim.MOVED)
+                && ended.claim()
+                        .support()
+                        .needs()
+                        .any(edit -> edit.isAfter(ended.claim().birth()) && reading.isHeld(edit));
     }
 
     private boolean meetsAKeptKey(Input input) {

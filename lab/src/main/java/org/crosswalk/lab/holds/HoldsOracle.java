@@ -1,5 +1,7 @@
 package org.crosswalk.lab.holds;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -88,15 +90,14 @@ public final class HoldsOracle {
     /** Empty if some fault on the way has no plain culprit. */
     private static Optional<Reading> holdCulprits(Reading reading) {
         List<Fault> faults = reading.faults();
-        if (faults.stream()
-                        .anyMatch(fault ->
-                                fault.culprit() == null || reading.held().contains(fault.culprit()))
-                || isArguable(reading, faults)) {
+        if (faults.stream().anyMatch(fault -> fault.culprit() == null) || isArguable(reading, faults)) {
             return Optional.empty();
         } else if (faults.isEmpty()) {
             return Optional.of(reading);
         }
-        return holdCulprits(reading.with(faults.stream().map(Fault::culprit).collect(Collectors.toSet())));
+        Set<Writer> culprits = faults.stream().map(Fault::culprit).collect(Collectors.toSet());
+        checkState(!reading.held().containsAll(culprits), "holding the culprits leaves their faults: %s", faults);
+        return holdCulprits(reading.with(culprits));
     }
 
     private static boolean isArguable(Reading reading, List<Fault> faults) {
