@@ -22,6 +22,11 @@ Each line is one run. The waits are the needless ones of `WaitingTest`, which al
 
 Then 5 of 600 stories by any authors differed. In two of those an absent peer adds its own correction to a new key, which promise 2 allows.
 
+## A NULL that beats older copies
+By those rules a NULL waited for the absent peer, which promise 4 does not want. So a peer's later value or NULL in a cell now ends its own earlier one on every route (`OutdatedCopies`).
+Both must come from one column of one row there. Without that, clearing a mobile number would end the phone number that another mapping gives to the same column.
+
+Stories with a lost disk had failed in 2 of 800 seeds, and then failed in none of 1,000.
+
 ## What it costs
-A NULL or an undo waits for an absent peer that still tells this one of the old value. It is listed, and later edits of other rows go on.
-To avoid that wait, a removal would have to beat older copies on every route, as the end of a deleted row does. That is a change of the meaning, and is not built.
+An undo waits for an absent peer that may still tell this one of the undone value, since what it brings back is older than that. So does a NULL that hides another peer's value. Both are listed, and later edits of other rows go on.

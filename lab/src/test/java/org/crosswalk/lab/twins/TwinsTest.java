@@ -6,7 +6,6 @@ import static org.crosswalk.lab.twins.Deed.key;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.crosswalk.lab.simulation.script.Change;
 import org.crosswalk.lab.simulation.script.Change.Op;
 import org.crosswalk.lab.twins.Retelling.Fault;
@@ -101,12 +100,8 @@ class TwinsTest {
         }
     }
 
-    /** A disk that is lost on a cycle is left to the test above. */
     private static List<String> play(Story story, long seed) {
-        List<Fault> faults = Stream.of(Fault.values())
-                .filter(fault -> fault != Fault.WIPED || story.school() == School.ONE_WAY)
-                .toList();
-        return new Retelling(story, faults.get(Math.floorMod(seed, faults.size())), seed).play();
+        return new Retelling(story, Fault.values()[Math.floorMod(seed, Fault.values().length)], seed).play();
     }
 
     private static Change clear(int id) {

@@ -79,6 +79,9 @@ final class Merge {
                 hear(rel, said, cells);
             }
         }
+        if (cells.size() > 1) {
+            OutdatedCopies.drop(rel, witnesses, column, cells);
+        }
         hear(rel, filler, cells);
         for (int p = 0; p < parts.size(); p++) {
             Image.Piece part = parts.get(p);

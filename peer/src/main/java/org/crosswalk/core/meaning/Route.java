@@ -123,6 +123,15 @@ public final class Route {
         return true;
     }
 
+    /** Whether both were in one column of such a table. */
+    boolean sharesAColumn(Route other, IntPredicate tables) {
+        return Arrays.stream(steps)
+                .anyMatch(step -> (step & BESIDE) == 0
+                        && step != place(step >> TABLE_SHIFT, -1)
+                        && other.wasIn(step)
+                        && tables.test(step >> TABLE_SHIFT));
+    }
+
     boolean hasReadBeside(Route operand) {
         return Arrays.stream(operand.steps)
                 .anyMatch(step -> (step & 3) == 0 && Arrays.binarySearch(steps, step | BESIDE) >= 0);
