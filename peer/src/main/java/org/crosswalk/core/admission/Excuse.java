@@ -97,8 +97,8 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
     }
 
     /** An edit has left a copy of what it removes. Nothing else that it brings to this table by the same way counts then. */
-    public static Excuse denial(Tau edit, Change removal, int via) {
-        return new Excuse(edit, removal.rel.index, removal.head, DENIAL, 0, via);
+    public static Excuse denial(Tau edit, int table, int via) {
+        return new Excuse(edit, table, 0, DENIAL, 0, via);
     }
 
     public boolean isDenial() {
@@ -115,7 +115,7 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
 
     /** Whether it came in its own wave, without having been stuck. */
     boolean isLive() {
-        return via == 0 && edit.clock() <= 1;
+        return via == 0 && edit.clock() <= 1 && !isDenial();
     }
 
     public void write(Encoder out) {

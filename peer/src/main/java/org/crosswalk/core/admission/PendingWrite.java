@@ -80,9 +80,15 @@ public final class PendingWrite {
         return excuses;
     }
 
+    /** A copy has come of what it removes from this table. Returns whether that is news. */
+    public boolean denyExcuses(int table) {
+        boolean hadSome = excuses.removeIf(excuse -> excuse.table() == table && !excuse.isDenial());
+        return excuses.add(Excuse.denial(Excuse.ofEdit(0), table, 0)) || hadSome;
+    }
+
     /** Whether it came in its own wave, without having been stuck. */
     public boolean cameLive() {
-        return !excuses.isEmpty() && excuses.iterator().next().isLive();
+        return excuses.stream().anyMatch(Excuse::isLive);
     }
 
     /** About how many rows it writes, of which wide ones count as several. */

@@ -225,7 +225,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
                 && RemovalChecks.isRemoval(change.kind, change.body, change.txn)) {
             unjudged.add(new Unjudged(
                     new Removal(change.rel, change.row, change.kind, change.body, change.txn),
-                    () -> add(write, Excuse.denial(edit, change, via))));
+                    () -> add(write, Excuse.denial(edit, change.rel.index, via))));
         }
     }
 

@@ -168,9 +168,7 @@ public final class Gate implements Pages.Listener {
         Tau main = arrival.main().wave();
         arrival.finish(precedence.openRepairs());
         constants.check(arrival.mayOverrule());
-        arrival.undermined()
-                .forEach((stamp, table) ->
-                        amend(stamp, write -> write.excuses().removeIf(excuse -> excuse.table() == table)));
+        arrival.undermined().forEach((stamp, table) -> amend(stamp, write -> write.denyExcuses(table)));
         arrival.undoneEchoes()
                 .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
         if (!arrival.undoneEchoes().isEmpty()) {

@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission.waiting;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class MissedChanges {
     private final OpenGuards guards;
     private final Tau wave;
     private final Map<Tau, List<Excuse>> excusesByEdit;
+    private final BitSet deniedTables = new BitSet();
     private final Tau guardsUpTo;
     private final Map<Place, Boolean> filledParents = new HashMap<>();
     private final Map<Integer, List<Optional<Image>>> parents = new HashMap<>();
@@ -49,6 +51,7 @@ final class MissedChanges {
         this.guards = guards;
         this.wave = wave;
         this.guardsUpTo = guardsUpTo;
+        excuses.stream().filter(Excuse::isDenial).forEach(denial -> deniedTables.set(denial.table()));
         excusesByEdit = excuses.stream().collect(Collectors.groupingBy(Excuse::edit));
     }
 
@@ -93,26 +96,23 @@ final class MissedChanges {
         int kind = effect.kind() == Effect.ERASES ? Effect.ENDS : effect.kind();
         List<Place> lacking = new ArrayList<>(0);
         for (Place place : reach.atMost(notice.head(), kind, isGuardOpen)) {
-            if (facts.hasRowFor(notice.key(), effect, place)
+            if (takesBackACorrection(notice, place)) {
+                return true;
+            } else if (facts.hasRowFor(notice.key(), effect, place)
                     && !hasLanded(notice, effect.kind(), place)
                     && !isExcused(notice, effect.kind(), place)) {
                 lacking.add(place);
             }
         }
-        if (lacking.stream().anyMatch(place -> takesBackACorrection(notice, place))) {
-            return true;
-        }
+
         return !lacking.isEmpty()
                 && reach.of(notice.head(), kind, effect.route())
                         .anyMatch(place -> lacking.contains(place) && !facts.isInGhost(wave, notice.birth(), place));
     }
 
-    /** Unlike other values, a correction also goes back to the tables that it has been in. So does its undo. */
+    /** Unlike other values, a correction also goes back to the tables that it has been in. So once a copy has outlived its undo, nothing excuses the rest of that. */
     private boolean takesBackACorrection(Notice notice, Place place) {
-        return notice.birth().isSome()
-                && notice.birth().origin() != wave.origin()
-                && excusesByEdit.getOrDefault(Excuse.ofEdit(notice.edit()), List.of()).stream()
-                        .anyMatch(excuse -> excuse.isDenial() && excuse.table() == place.table());
+        return notice.birth().isSome() && notice.birth().origin() != wave.origin() && deniedTables.get(place.table());
     }
 
     private boolean isGuardOpen(int subject) {

@@ -62,8 +62,10 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
             case State.CHANGE ->
                 removedColumns(removal.body, removal.txn).allMatch(column -> isPastOlder(now, column, removal.txn));
             case State.ERASE ->
-                width > 0 ? isPastOlder(now, width - 1, removal.txn) : !hasEarlierWordOf(now, removal.txn);
-            default -> !removal.body.exists() || !hasEarlierWordOf(now, removal.txn);
+                width > 0
+                        ? isPastOlder(now, width - 1, removal.txn)
+                        : earlierWords(now, removal.txn).findAny().isEmpty();
+            default -> earlierWords(now, removal.txn).noneMatch(cell -> removal.body.exists() || cell.isCorrection());
         };
     }
 
@@ -73,10 +75,11 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
                 || row.cells().get(column).stream().anyMatch(cell -> hasNewValue(cell, txn));
     }
 
-    private static boolean hasEarlierWordOf(Image row, Tau txn) {
+    /** The values in a row that this transaction's origin had entered before it. */
+    private static Stream<Cell> earlierWords(Image row, Tau txn) {
         return IntStream.range(0, row.values().length)
                 .mapToObj(row::winner)
-                .anyMatch(cell ->
+                .filter(cell ->
                         cell.author().origin() == txn.origin() && cell.age().isBefore(txn));
     }
 
