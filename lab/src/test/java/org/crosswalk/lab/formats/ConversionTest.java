@@ -28,6 +28,7 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -287,6 +288,26 @@ class ConversionTest {
         Cluster cluster = latest.converted(back, 0, new Observer() {});
         connectAll(cluster);
         return rows(cluster.hosts());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"8910e27", "d496f29", "fc44f179", "6bd11ff6", LATEST})
+    void oldPlaceholdersOutlastALostDisk(String release, @TempDir Path own) throws IOException {
+        Cluster cluster = new OldNetwork(release + "-edits", own).converted(0);
+        connectAll(cluster);
+        Host south = cluster.host("south");
+        List<List<Value>> before = allRows(south);
+
+        south.wipe();
+        connectAll(cluster);
+
+        assertThat(allRows(south)).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    private static List<List<Value>> allRows(Host host) {
+        return host.tables().peer().tables().keySet().stream()
+                .flatMap(table -> host.read().rows(table).values().stream())
+                .toList();
     }
 
     /** Returns the other campuses, which alone are started. */

@@ -6,6 +6,7 @@ import static org.crosswalk.tools.cli.Site.run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.AfterEach;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South invents the ids of north's courses, and its rows are salvaged. */
 @Timeout(300)
@@ -133,7 +135,28 @@ class SalvageTest {
     }
 
     @Test
-    void aFilledIdAndTheReferencesOfAColumnThatAMappingLeavesOutStay() throws Exception {
+    void aFilledIdOfAColumnThatAMappingLeavesOutStays() throws Exception {
+        fillInAnExaminer();
+
+        salvage();
+
+        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
+    }
+
+    @Test
+    @ExpectedToFail("that column's placeholders are computed under the network's key")
+    void alsoIfAllSecretsAreLost() throws Exception {
+        fillInAnExaminer();
+        for (String holder : Credentials.holdersIn(site.net())) {
+            Files.deleteIfExists(Credentials.of(site.net(), holder).folder().resolve("network.key"));
+        }
+
+        salvage();
+
+        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
+    }
+
+    private void fillInAnExaminer() throws Exception {
         define(
                 "south",
                 "); CREATE TABLE staff (id INTEGER PRIMARY KEY); CREATE TABLE thesis (id INTEGER PRIMARY KEY, examiner INTEGER NOT NULL REFERENCES staff");
@@ -142,10 +165,6 @@ class SalvageTest {
         run(0, "sql", site.net(), "north", "INSERT INTO exam (id) VALUES (1)");
         site.settle();
         run(0, "sql", site.net(), "south", "UPDATE staff SET id = 77");
-
-        salvage();
-
-        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
     }
 
     private String salvage() throws Exception {
