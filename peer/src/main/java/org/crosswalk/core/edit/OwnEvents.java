@@ -179,7 +179,9 @@ final class OwnEvents {
 
     private void pin(Draft draft, Image base) {
         Map<Integer, Value> ids = draft.pinned.stream().boxed().collect(Collectors.toMap(c -> c, c -> draft.values[c]));
-        base.parts().forEach(part -> add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, ids, stamp)));
+        for (Image.Piece part : base.own() instanceof Image.Piece own ? List.of(own) : base.parts()) {
+            add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, ids, stamp));
+        }
     }
 
     /** The rows that others have entered under the old name get the new one too, and so all stay one row. */

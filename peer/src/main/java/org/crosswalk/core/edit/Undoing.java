@@ -348,6 +348,7 @@ public final class Undoing {
             Editor.require(
                     !declared.notNull()
                             || change.rel.isName(c)
+                            || Following.columnsOf(change).contains(c)
                             || change.rel.mayBeUnknown[c]
                             || change.body.cell(c) == null
                             || (change.body.cell(c) instanceof Cell typed && typed.kind() == Cell.Kind.NULL)

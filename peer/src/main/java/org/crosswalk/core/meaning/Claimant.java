@@ -42,8 +42,12 @@ final class Claimant {
             }
             return;
         }
-        boolean onlyNames = NamedParent.isCovered(speaker, tables, target, match);
-        if (onlyNames && (!target.gathers || ghost != null || speaker.isErasing)) {
+        boolean isCovered = NamedParent.isCovered(speaker, target);
+        if (isCovered && (ghost != null || speaker.isErasing)) {
+            return;
+        }
+        boolean onlyNames = isCovered && NamedParent.isStated(speaker, tables, target, match);
+        if (onlyNames && !target.gathers) {
             return;
         }
         List<Image.Witness> speaking = new ArrayList<>(1);
@@ -83,7 +87,7 @@ final class Claimant {
             translation.isReturn = isReturn();
             if (speaker.isErasing) {
                 passErasures(to);
-            } else {
+            } else if (!isReturn() || !NamedParent.isCovered(speaker, target)) {
                 sendValues(to);
             }
         }

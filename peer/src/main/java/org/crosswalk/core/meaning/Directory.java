@@ -105,6 +105,7 @@ final class Directory {
                 : speaker.tables.keys(rel.byName(), name).stream()
                         .map(key -> unbound.row(rel, key))
                         .filter(row -> row != null && names.nameOf(row).equals(name))
+                        .filter(row -> own == null || !onlyPass(own, row))
                         .min(this::compareHolders)
                         .orElse(null);
         if (holder == null && own == null && remembered(Binding.FOUND) instanceof Cell former) {
@@ -136,6 +137,19 @@ final class Directory {
             Image named = holder;
             bind(id, Binding.FOUND, own == null ? found : asKnownBy(found, own, holder), () -> isNewTo(named, id));
         }
+    }
+
+    /** Whether one row takes a name that the other has given up, and has only by copies on longer routes. */
+    private boolean onlyPass(Image one, Image other) {
+        return !one.life().birth.equals(other.life().birth) && (isLeaving(one) || isLeaving(other));
+    }
+
+    private boolean isLeaving(Image row) {
+        return row.parts().stream()
+                .filter(part -> part.life().isLive())
+                .anyMatch(part -> world.state(rel, part.key()).hasDeparted(part.life().birth)
+                        && part.life().statements.stream()
+                                .allMatch(support -> support.claim().birth().equals(part.life().birth)));
     }
 
     /** Whether a row was another than this id's for as long as that lived, and has only taken over its name. */

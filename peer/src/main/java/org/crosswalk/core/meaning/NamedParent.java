@@ -17,15 +17,17 @@ final class NamedParent {
 
     private NamedParent() {}
 
-    /** Whether another mapping states the row of this head now. */
-    static boolean isCovered(Speaker speaker, Tables tables, Target target, Match match) {
-        for (Cover cover : match.isBroken() ? List.<Cover>of() : target.covers) {
-            if (speaker.rules.runs(cover.rule())
-                    && cover.unread().stream().allMatch(parent -> speaksForItself(tables, match, parent))) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether a mapping runs that is to state the row of this head. */
+    static boolean isCovered(Speaker speaker, Target target) {
+        return !target.covers.isEmpty() && target.covers.stream().anyMatch(cover -> speaker.rules.runs(cover.rule()));
+    }
+
+    /** Whether one of those has that row to speak of. */
+    static boolean isStated(Speaker speaker, Tables tables, Target target, Match match) {
+        return !match.isBroken()
+                && target.covers.stream()
+                        .anyMatch(cover -> speaker.rules.runs(cover.rule())
+                                && cover.unread().stream().allMatch(parent -> speaksForItself(tables, match, parent)));
     }
 
     /** A parent that has left has said so. One that was never here, is hidden here or is distrusted somewhere leaves it to its children. */

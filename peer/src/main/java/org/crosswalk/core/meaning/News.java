@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -82,7 +83,9 @@ final class News {
         Map<Address, Cell> standing =
                 isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula, to) : Map.of();
         for (Translation.Result result : results) {
-            Cell cell = result.cell();
+            Cell cell = isReturn && followsARename(result.cell(), formula)
+                    ? result.cell().asCorrection()
+                    : result.cell();
             if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
                 speaker.observer.empties(target, result.cause());
             }
@@ -173,6 +176,16 @@ final class News {
                         .noneMatch(other -> Home.in(other.claim().homes(), target.table) instanceof Home theirs
                                 && theirs.key().equals(former.key())))
                 .toList();
+    }
+
+    /** Whether a reference there is made from the name that a parent has been given here. Like any correction, it stays when the visit ends. */
+    private boolean followsARename(Cell cell, Target.Formula formula) {
+        Spot from = formula.owners().getFirst();
+        return cell.verb() == Cell.Verb.UPDATE
+                && from.atom() != target.anchor
+                && derivation.row(from.atom()).rel().isName(from.column())
+                && cell.author().origin() != target.peer
+                && Rule.isReference(target.atom.table(), formula.column());
     }
 
     private boolean isName(Target.Formula formula) {

@@ -121,6 +121,13 @@ public final class State {
                 .reduce(Stamps.NONE, Stamps::with);
     }
 
+    /** Whether a source has moved this row to another key, in the transaction of the last input. */
+    boolean hasDeparted(Tau birth) {
+        return passing.stream()
+                .anyMatch(left ->
+                        left.column() == Erasure.DEPARTURE && left.birth().equals(birth));
+    }
+
     boolean speaksOf(Tau birth) {
         return isStated(birth) || marks.stream().anyMatch(mark -> mark.birth().equals(birth));
     }

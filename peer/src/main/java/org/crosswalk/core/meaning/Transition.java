@@ -117,9 +117,7 @@ final class Transition {
             return;
         }
         Life former = next.settled.getFirst();
-        boolean hasLeft = next.passing.stream()
-                        .anyMatch(left -> left.column() == Erasure.DEPARTURE
-                                && left.birth().equals(former.birth))
+        boolean hasLeft = next.hasDeparted(former.birth)
                 || (newcomer.is(Claim.MOVED)
                         && former.statements.stream()
                                 .anyMatch(support -> isCopyOf(support.claim(), former.birth)
