@@ -1,9 +1,10 @@
 # What is still open in rights
 
-All were found by reading, but the first, which a test showed.
+The random judge found the first, a test the second, and reading the others.
 
 | what goes wrong | cause, and what was weighed | test that is expected to fail |
 |---|---|---|
+| A laptop takes an edit that its campus then refuses, where the campus ranks a rival value of the right's column higher | The laptop gets both values, and has no ranks. Accepting the edit would change a row that the campus shows outside the right. Give the laptop its campus's ranks | `AcceptedEditsTest` |
 | A refused student does not come in under a free number while a refused exam refers to her outside its key | Her new key updates the exam, and that builds on its refused insert. Delete the exam, and enter it again | `RefusedDeleteTest` |
 | A retired peer that is put back is sent what came and went meanwhile | Its mappings get no break, which would take the old values from under its holds | `RemovedByAnEditionTest` |
 | A new mapping sends former values, if its source's clock is ahead and it loses its disk before it has the edition | A recovery cannot tell which logged stamps came before the edition. Starting after all of them would cut the past of a peer that had taken it | `AddedByAnEditionTest` |

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited laptop's edit is accepted if it was within its rights by what it had been sent, and nothing takes that back. */
 class AcceptedEditsTest {
@@ -60,6 +61,21 @@ class AcceptedEditsTest {
         net.edit("pad", "set exam 3 id 4");
         net.cluster.host("south").setOffline(false);
         assertThatExamsStay(net, "1 ada L1 B, 2 cy A1 C, 4 ada L1 A");
+    }
+
+    @Test
+    @ExpectedToFail("a laptop ranks for itself, and so can show another winner than its campus")
+    void whatItCommitsIsAcceptedAlsoIfItsCampusRanksARivalValueHigher() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), "write exam where course = 'L1'", "read exam");
+        net.redefine(NORTHS_TRUST, NORTHS_TRUST + "\nrank = { south = 5 }");
+        net.cluster.host("south").setOffline(true);
+        net.edit("south", "put exam 3 ada A1 C");
+        net.edit("north", "put exam 3 ada L1 C");
+        net.cluster.host("south").setOffline(false);
+        net.cluster.runUntilQuiet();
+        net.submit("pad", "set exam 3 grade A");
+        net.cluster.runUntilQuiet();
+        assertThat(net.refused()).isEmpty();
     }
 
     private static void assertThatExamsStay(LimitedLaptop net, String exams) {
