@@ -4,10 +4,15 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -40,12 +45,24 @@ final class Refinements {
         SPREAD
     }
 
+    private static final int MOST_RECENT_WAVES = 1_024;
+
+    private record Group(int origin, Kind kind) {}
+
     private final Batch batch;
-    private final Multiset<Integer> countByOrigin = HashMultiset.create();
+
+    /** They spare a read where there is nothing to find. */
+    private final Multiset<Group> counts = HashMultiset.create();
+
+    private final Map<Integer, Tau> lastByOrigin = new HashMap<>();
+
+    /** All keys of some waves. A backlog comes in order and is soon closed, and then costs no read at all. */
+    private final SequencedMap<Tau, Set<Key>> recentKeys = new LinkedHashMap<>();
 
     Refinements(Batch batch) {
         this.batch = batch;
-        forEachWave(wave -> countByOrigin.add(wave.origin()));
+        batch.forEach(Space.REFINEMENT.key(), (key, _) -> counts.add(groupOf(key)));
+        forEachWave(wave -> lastByOrigin.put(wave.origin(), wave));
     }
 
     /** Once for each of its answers. */
@@ -55,21 +72,34 @@ final class Refinements {
 
     /** Returns whether it is new. */
     boolean add(Refinement answer, Kind kind) {
-        boolean isNew = !hasAny(answer.wave.origin()) || batch.get(answer.key(kind)) == null;
+        if (answer.wave.isAfter(lastByOrigin.getOrDefault(answer.wave.origin(), Tau.NONE))) {
+            lastByOrigin.put(answer.wave.origin(), answer.wave);
+            recentKeys.put(answer.wave, new LinkedHashSet<>(2));
+            if (recentKeys.size() > MOST_RECENT_WAVES) {
+                recentKeys.pollFirstEntry();
+            }
+        }
+        boolean isNew = recentKeys.get(answer.wave) instanceof Set<Key> keys
+                ? keys.add(new Key(answer.key(kind).toBytes()))
+                : batch.get(answer.key(kind)) == null;
         if (isNew || kind == Kind.OWN) {
             batch.put(answer.key(kind), new Encoder().fixed64(answer.token).bytes(answer.notices));
         }
-        countByOrigin.add(answer.wave.origin(), isNew ? 1 : 0);
+        counts.add(new Group(answer.wave.origin(), kind), isNew ? 1 : 0);
         return isNew;
     }
 
     boolean hasAny(int origin) {
-        return countByOrigin.contains(origin);
+        return has(origin, Kind.OWN) || has(origin, Kind.SPREAD);
+    }
+
+    private boolean has(int origin, Kind kind) {
+        return counts.contains(new Group(origin, kind));
     }
 
     List<Refinement> of(Tau wave, Kind kind) {
         List<Refinement> answers = new ArrayList<>(0);
-        if (hasAny(wave.origin())) {
+        if (has(wave.origin(), kind)) {
             batch.forEach(prefix(wave).flag(kind == Kind.SPREAD), (_, record) -> {
                 Decoder in = new Decoder(record);
                 answers.add(new Refinement(wave, in.fixed64(), in.bytes()));
@@ -88,10 +118,10 @@ final class Refinements {
         return refined.length > 0 ? refined : Notice.NONE;
     }
 
-    /** The first wave of an origin from this one on that has answers, or the greatest tau. */
+    /** The first wave of an origin from this one on that may have spread answers, or the greatest tau. */
     Tau firstFrom(int origin, Tau from) {
         Tau[] found = {Tau.NEVER};
-        if (hasAny(origin)) {
+        if (has(origin, Kind.SPREAD)) {
             batch.scan(prefix(origin), prefix(origin).tau(from), (key, _) -> {
                 found[0] = waveOf(key);
                 return false;
@@ -103,10 +133,20 @@ final class Refinements {
     void drop(Tau wave) {
         if (hasAny(wave.origin())) {
             List<byte[]> keys = new ArrayList<>();
-            batch.forEach(prefix(wave), (key, _) -> keys.add(key));
+            if (recentKeys.remove(wave) instanceof Set<Key> known) {
+                known.forEach(key -> keys.add(key.bytes()));
+            } else {
+                batch.forEach(prefix(wave), (key, _) -> keys.add(key));
+            }
             keys.forEach(batch::delete);
-            countByOrigin.remove(wave.origin(), keys.size());
+            keys.forEach(key -> counts.remove(groupOf(key)));
         }
+    }
+
+    private static Group groupOf(byte[] key) {
+        Decoder in = Decoder.ofKey(key);
+        in.number();
+        return new Group(in.tau().origin(), in.flag() ? Kind.SPREAD : Kind.OWN);
     }
 
     private static Tau waveOf(byte[] key) {

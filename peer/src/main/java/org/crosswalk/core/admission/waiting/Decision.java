@@ -139,7 +139,7 @@ final class Decision {
         }
         waves.park(wave, WaveState.OVERDUE, Absence.ofSeal(wave.stamp));
         if (overdue.computeIfAbsent(wave.stamp.origin(), _ -> new TreeSet<>()).add(wave.stamp)) {
-            pages.askAround(wave.stamp, !wave.writes.isEmpty() || !pages.isStuck(wave.stamp));
+            pages.askAround(wave.stamp, !wave.writes.isEmpty() || !wave.hasNotices);
         }
     }
 

@@ -286,7 +286,9 @@ public final class Gate implements Pages.Listener {
             }
         }
         if (stamp.origin() != plan.self && (isStuck || waves.get(stamp) != null)) {
-            wake(stamp).doubt();
+            OpenWave wave = wake(stamp);
+            wave.hasNotices = isStuck;
+            wave.doubt();
         }
         if (!isStuck) {
             completeness.noLongerStuck(stamp);

@@ -34,6 +34,9 @@ final class OpenWave {
     /** This peer had shown it before it lost its disk. */
     boolean hadShown;
 
+    /** Its page has said that it is stuck. It is not stored, and only spares a read. */
+    boolean hasNotices;
+
     private WaveState state = WaveState.UNDECIDED;
     private @Nullable Absence absence;
 
