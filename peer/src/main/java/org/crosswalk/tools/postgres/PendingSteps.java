@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import org.crosswalk.core.meaning.Life;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -118,12 +119,29 @@ final class PendingSteps {
     private PeerLives.@Nullable Life lifeOf(SentRows.Row row) {
         for (int i = row.placings.size() - 1; i >= 0; i--) {
             SentRows.Placing placing = row.placings.get(i);
+            if (i == 0 && row.hasFreshKey && insertedBefore(placing) instanceof PeerLives.Life life) {
+                return life;
+            }
             if ((ownSteps.containsKey(Outbox.numberOf(placing.transaction())) || (i == 0 && row.firstKey == null))
                     && lives.at(placing.key(), stepOf(placing.transaction())) instanceof PeerLives.Life life) {
                 return life;
             }
         }
         return row.firstKey == null ? null : lives.at(row.firstKey, -1);
+    }
+
+    /** A restored database has inserts that are not sent again. Each is of the row that a forgotten transaction has put under its key. */
+    private PeerLives.@Nullable Life insertedBefore(SentRows.Placing insert) {
+        if (ownSteps.get(Outbox.numberOf(insert.transaction())) instanceof Integer step
+                && lives.at(insert.key(), step) instanceof PeerLives.Life holder
+                && holder.states.containsKey(step)) {
+            return null;
+        }
+        return lives.at(insert.key(), -1) instanceof PeerLives.Life first
+                        && transactions.get(first.states.firstKey()).stream()
+                                .anyMatch(name -> name.startsWith(origin) && !sent.has(name))
+                ? first
+                : null;
     }
 
     /** The step that shows a transaction, or else the last one that can have come before it. */

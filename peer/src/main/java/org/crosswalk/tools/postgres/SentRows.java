@@ -20,6 +20,9 @@ final class SentRows {
         /** Null if one of these commits has inserted it. */
         final @Nullable RowKey firstKey;
 
+        /** It was inserted under a key that none of these commits had used. */
+        boolean hasFreshKey;
+
         /** Its insert and its moves. */
         final List<Placing> placings = new ArrayList<>(0);
 
@@ -40,8 +43,14 @@ final class SentRows {
 
     private final List<Row> rows = new ArrayList<>();
 
+    private final Set<String> transactions = new HashSet<>();
+
     /** Null for a key that has been left. */
     private final Map<RowKey, @Nullable Row> byKey = new HashMap<>();
+
+    boolean has(String transaction) {
+        return transactions.contains(transaction);
+    }
 
     List<Row> all() {
         return rows;
@@ -58,12 +67,14 @@ final class SentRows {
     }
 
     void add(String transaction, Changes commit) {
+        transactions.add(transaction);
         Map<RowKey, Row> placed = new HashMap<>();
         for (RowChange change : commit.list()) {
             Row row = change.oldKey() instanceof RowKey key ? byKey.put(key, null) : null;
             if (row == null) {
                 row = new Row(change);
                 rows.add(row);
+                row.hasFreshKey = !byKey.containsKey(change.key()) && !commit.vacates(change.key());
             }
             row.lastTransaction = transaction;
             row.isDeleted = change.after() == null;

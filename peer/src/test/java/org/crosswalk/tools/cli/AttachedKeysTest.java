@@ -354,6 +354,23 @@ class AttachedKeysTest extends WithLikeCampuses {
         moveToAnotherPartition("term = 2, name = 'Ann'");
     }
 
+    @Test
+    void aRestoredInsertStaysWithItsRowAfterItsKeyHasPassedOn() throws Exception {
+        attach("north");
+        stopAttach("north");
+        north("INSERT INTO guest (number, name, remark) VALUES ('S1', 'Ann', 'of Ann')");
+        backUp();
+        attach("north");
+        north("UPDATE guest SET number = 'S2'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        awaitAtBoth(GUESTS, "S1|Bob||", "S2|Ann||");
+        stopAttach("north");
+
+        restore();
+        attach("north");
+
+        assertThat(north("SELECT number, name, remark FROM guest ORDER BY 1")).isEqualTo("S1|Bob|\nS2|Ann|of Ann");
+    }
+
     private void moveToAnotherPartition(String assignments) throws Exception {
         north("""
                 ALTER TABLE visit RENAME TO plain; CREATE TABLE visit (LIKE plain INCLUDING ALL) PARTITION BY LIST (term); DROP TABLE plain;
