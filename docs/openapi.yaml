@@ -243,6 +243,9 @@ paths:
                         key: {$ref: "#/components/schemas/Cells"}
                         before: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
                         after: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
+                        moved_from: {$ref: "#/components/schemas/Cells", description: The key that an inserted row had until then.}
+                        hidden_before: {$ref: "#/components/schemas/Names", description: The columns that are null because a person may not read them in this row.}
+                        hidden_after: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: historyByForm
@@ -560,6 +563,8 @@ components:
         table: {type: string}
         key: {$ref: "#/components/schemas/Cells"}
         row: {$ref: "#/components/schemas/Row"}
+        hidden: {$ref: "#/components/schemas/Names", description: The columns that are null because a person may not read them in this row.}
+        writable: {$ref: "#/components/schemas/Names", description: Those that she may write there.}
         existence: {$ref: "#/components/schemas/Sources"}
         cells:
           type: array

@@ -25,7 +25,19 @@ async function send(url, token, options, silence) {
   throw typeof answer?.error?.code === 'string' ? new ApiError(response.status, answer.error.message, answer.error.code) : new ApiError(0, silence);
 }
 
-const ask = (method, path, body) => send(path, tokenOf(), {method, body, signal: AbortSignal.timeout(90_000)}, 'The peer does not answer.');
+let waiting = new AbortController();
+
+/** Ends all calls to this peer that are under way, as if it had not answered. */
+export function stopWaiting() {
+  waiting.abort();
+  waiting = new AbortController();
+}
+
+const ask = (method, path, body) =>
+  send(path, tokenOf(), {method, body, signal: AbortSignal.any([waiting.signal, AbortSignal.timeout(90_000)])}, 'The peer does not answer.')
+    .catch(error => {
+      throw error.status === 401 ? new ApiError(401, 'Your token is no longer valid. Sign in again.', error.code) : error;
+    });
 
 export const call = (method, path, body) => ask(method, path, JSON.stringify(body));
 

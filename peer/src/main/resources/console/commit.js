@@ -2,11 +2,18 @@
 import {call} from './api.js';
 import {button, html, problem, shorten} from './dom.js';
 
-const DOUBT = 'doubt ';
 const MOST_LETTERS = 300;
 
 /** The peer refuses these before it looks for an earlier try. */
 const EARLY_REFUSALS = ['type', 'not_null'];
+
+let prefix;
+
+/** A doubt waits in this tab for the person whose edit it is, and nobody else is shown it. */
+export function keepDoubtsOf(user = '') {
+  prefix = `doubt ${JSON.stringify(user)} `;
+  showDoubts();
+}
 
 /** It stands above every page. */
 export const doubts = html('div');
@@ -14,12 +21,12 @@ export const doubts = html('div');
 export const isUnanswered = ({status, code}) => status === 0 || status === 500 || code === 'outcome_unknown';
 
 /** Whether a try with this id may have been committed. */
-export const isInDoubt = id => sessionStorage.getItem(DOUBT + id) !== null;
+export const isInDoubt = id => sessionStorage.getItem(prefix + id) !== null;
 
 /** `question` ends the sentence "It is not known whether". It is stored first, since the page may be reloaded before the answer. */
 export async function commit(id, edits, question) {
   const wasInDoubt = isInDoubt(id);
-  sessionStorage.setItem(DOUBT + id, shorten(question, MOST_LETTERS));
+  sessionStorage.setItem(prefix + id, shorten(question, MOST_LETTERS));
   try {
     const answer = await call('POST', '/v1/transactions', {id, edits});
     settle(id);
@@ -32,12 +39,12 @@ export async function commit(id, edits, question) {
 }
 
 function settle(id) {
-  sessionStorage.removeItem(DOUBT + id);
+  sessionStorage.removeItem(prefix + id);
   showDoubts();
 }
 
 export function showDoubts() {
-  doubts.replaceChildren(...Object.keys(sessionStorage).filter(name => name.startsWith(DOUBT)).map(name => html('div', {class: 'bar'},
+  doubts.replaceChildren(...Object.keys(sessionStorage).filter(name => name.startsWith(prefix)).map(name => html('div', {class: 'bar'},
     problem(`It is not known whether ${sessionStorage.getItem(name)}. Look at the row once the peer answers.`),
-    button('Dismiss', () => settle(name.slice(DOUBT.length))))));
+    button('Dismiss', () => settle(name.slice(prefix.length))))));
 }

@@ -39,6 +39,9 @@ export const tag = (text, kind = text) => html('span', {class: `tag ${kind}`}, t
 
 export const digits = number => number.toLocaleString('en');
 
+/** In the browser's time zone, which it names. */
+export const moment = time => new Date(time).toLocaleString(undefined, {timeZoneName: 'short'});
+
 export const count = (number, thing) => `${digits(number)} ${thing}${number === 1 ? '' : 's'}`;
 
 /** A hub may have a hundred neighbours, and a sentence has room for a few. */

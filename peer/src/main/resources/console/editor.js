@@ -1,5 +1,5 @@
 // The dialog that adds, changes or deletes one row.
-import {select} from './api.js';
+import {select, stopWaiting} from './api.js';
 import {foreseeDelete, foreseeUpdate} from './cascade.js';
 import {commit, isInDoubt, isUnanswered, showDoubts} from './commit.js';
 import {button, form, html, ignoreSecondPress, list, note, problem} from './dom.js';
@@ -19,6 +19,9 @@ const CHANGED = 'Nothing was saved, because this row has changed meanwhile. ';
 const REACHED = 'Nothing was saved, because this row or those that refer to it have changed meanwhile. ';
 const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
 
+/** Longer than a double click, so that its second half cannot hit the button that comes then. */
+const PATIENCE_MS = 1000;
+
 /** A second Enter or click, which may be on its way already, must not do what the first was stopped from. */
 const consent = () => html('label', {class: 'consent'}, html('input', {type: 'checkbox', required: true}), 'I have seen this, and still mean it');
 
@@ -29,7 +32,8 @@ export function editRow(network, table, row, done) {
   const fields = table.columns.filter(column => !made.includes(column)).map(column => field(column, row?.[column.name]));
   const subject = html('span', {}, key && showCells(key));
   const outcome = html('div');
-  const controls = html('fieldset');
+  const controls = html('fieldset', {}, fields.map(({element}) => element));
+  const buttons = html('fieldset');
   // However often an answer is lost, one dialog commits one transaction.
   const id = crypto.randomUUID();
   /** The columns of the tries that got no answer. */
@@ -42,12 +46,16 @@ export function editRow(network, table, row, done) {
   async function attempt(action) {
     if (controls.disabled || !controls.form.reportValidity()) return;
     const focused = document.activeElement;
-    controls.disabled = true;
+    controls.disabled = buttons.disabled = true;
     outcome.replaceChildren();
+    const waiting = html('div', {class: 'bar'}, note('Saving…'), button('Stop waiting', stopWaiting));
+    const overdue = setTimeout(() => outcome.append(waiting), PATIENCE_MS);
     await action().catch(error => refuse(isInDoubt(id)
       ? ['This try was not saved. ', inPlainWords(error.message), STILL_UNSURE]
       : ['Nothing was saved. ', inPlainWords(error.message)]));
-    controls.disabled = false;
+    clearTimeout(overdue);
+    waiting.remove();
+    controls.disabled = buttons.disabled = false;
     focused.focus();
     // What went wrong may have come to cover the field.
     focused.scrollIntoView({block: 'center'});
@@ -137,15 +145,15 @@ export function editRow(network, table, row, done) {
     showDoubts();
   }
 
-  controls.append(...fields.map(({element}) => element), html('footer', {}, outcome, html('div', {class: 'bar'},
+  buttons.append(html('div', {class: 'bar'},
     html('button', {class: 'primary'}, 'Save'),
     button('Cancel', () => dialog.close()),
-    row && table.may_delete !== false && button('Delete', () => attempt(remove), {class: 'danger'}))));
+    row && table.may_delete !== false && button('Delete', () => attempt(remove), {class: 'danger'})));
   const dialog = html('dialog', {onclose}, form({}, () => attempt(save),
     html('h1', {}, row ? [`${table.name}: `, subject] : `New row in ${table.name}`),
     note('Shift+Enter starts a new line.',
       made.length > 0 && ` Its ${list(made.map(column => column.name))} will be made for you.`),
-    controls));
+    controls, html('footer', {}, outcome, buttons)));
   document.body.append(dialog);
   dialog.showModal();
   namePlaceholders(network, dialog);

@@ -1,23 +1,40 @@
 // Who changed a row, when, from what and why.
 import {historyOfRow} from './api.js';
-import {html, problem} from './dom.js';
-import {show} from './values.js';
+import {html, moment, problem} from './dom.js';
+import {show, showCells, showHidden} from './values.js';
 
-function cells({key, before, after}) {
+function cells({key, before, after, hidden_before: wasHidden = [], hidden_after: isHidden = []}) {
   const differs = column => !(column in key) && JSON.stringify(before?.[column]) !== JSON.stringify(after?.[column]);
+  const side = (row, hidden, column) => row && (hidden.includes(column) ? showHidden() : show(row[column]));
   return Object.keys(before ?? after).filter(differs).map(column =>
-    html('div', {}, `${column}: `, before && show(before[column]), before && after && ' → ', after && show(after[column])));
+    html('div', {}, `${column}: `, side(before, wasHidden, column), before && after && ' → ', side(after, isHidden, column)));
 }
 
 const line = entry => html('li', {},
-  html('b', {}, !entry.before ? 'Added' : entry.after ? 'Changed' : 'Removed'),
+  html('b', {}, entry.moved_from ? 'Given another key' : !entry.before ? 'Added' : entry.after ? 'Changed' : 'Removed'),
   entry.user && ` by ${entry.user}`,
-  ` on ${new Date(entry.time).toLocaleString()}, in ${entry.transaction}`,
+  ` on ${moment(entry.time)}, in ${entry.transaction}`,
   entry.reason && html('div', {}, html('q', {}, entry.reason)),
+  entry.moved_from ? html('div', {}, showCells(entry.moved_from), ' → ', showCells(entry.key)) : null,
   cells(entry));
 
+/** Before each row that came from another key stand its changes there. Its arrival then tells only what else it changed. */
+async function withTheirPast(entries, listed = new Set()) {
+  const all = [];
+  for (const entry of entries) {
+    if (listed.has(JSON.stringify(entry))) continue;
+    listed.add(JSON.stringify(entry));
+    const there = entry.moved_from ? await historyOfRow(entry.table, entry.moved_from) : [];
+    const end = there.findIndex(({transaction}) => transaction === entry.transaction);
+    const earlier = there.slice(0, Math.max(0, end));
+    all.push(await withTheirPast(earlier.slice(earlier.findLastIndex(({before}) => !before)), listed),
+      end < 0 ? entry : {...entry, before: there[end].before, hidden_before: there[end].hidden_before});
+  }
+  return all.flat();
+}
+
 export async function historyOf(table, key) {
-  const found = await historyOfRow(table, key).then(
+  const found = await historyOfRow(table, key).then(withTheirPast).then(
     entries => entries.length > 0 && html('ol', {}, entries.map(line)),
     error => problem(error.message));
   return found && html('section', {class: 'history'}, html('h2', {}, 'History'), found);

@@ -1,7 +1,7 @@
 // The transactions that this peer does not show yet, and what would lift each.
 import {get} from './api.js';
 import {button, grid, html, note, tag} from './dom.js';
-import {rowLink, tableLink} from './values.js';
+import {address, rowLink, tableLink} from './values.js';
 import {holdReason, inPlainWords} from './wording.js';
 
 const PAGE_HOLDS = 50;
@@ -11,11 +11,11 @@ const place = hold => Object.keys(hold.key).length
   ? rowLink(hold)
   : [html('a', {href: tableLink(hold.table)}, hold.table), html('small', {}, 'Its rows have not come yet.')];
 
-export function holdsView(_, refresh) {
-  const cursors = [];
-
+/** The starts of the pages up to this one are parts of the address, so that Back keeps them. */
+export function holdsView(_, refresh, ...cursors) {
   function turn(move) {
     move();
+    history.pushState(null, '', address('holds', ...cursors));
     scrollTo(0, 0);
     refresh();
   }

@@ -1,6 +1,6 @@
 // Signs in, lays out the bar, the menu and the page, and asks for the peer's status every second.
 import {get} from './api.js';
-import {showDoubts} from './commit.js';
+import {keepDoubtsOf} from './commit.js';
 import {button, digits, html, note, problem} from './dom.js';
 import {announce} from './notice.js';
 import {present} from './page.js';
@@ -32,18 +32,23 @@ function signIn(message) {
 }
 
 /** Over the page, so that an open editor keeps its text. */
-const signInAgain = () => new Promise(resolve => {
+const signInAgain = user => new Promise(resolve => {
   const onclose = () => resolve(dialog.remove());
-  const dialog = html('dialog', {onclose}, tokenForm({}, '', `${PEER}’s token`, () => dialog.close(), problem(REFUSED),
+  const goOn = () => get('/v1/network').then(described => described.user === user ? dialog.close() : startOver(''), () => {});
+  const dialog = html('dialog', {onclose}, tokenForm({}, '', `${PEER}’s token`, goOn, problem(REFUSED),
     html('div', {class: 'bar'}, html('button', {class: 'primary'}, 'Sign in'), button('Sign out', signOut))));
   document.body.append(dialog);
   dialog.showModal();
 });
 
-function signOut() {
-  forgetTokens();
+/** Leaves nothing of the last person: no open editor, no address, and no token but that of the peer which is `kept`. */
+function startOver(kept) {
+  forgetTokens(kept);
+  history.replaceState(null, '', location.pathname);
   location.reload();
 }
+
+const signOut = () => startOver();
 
 async function start() {
   try {
@@ -85,6 +90,7 @@ function run(network) {
   async function followDefinition(current) {
     if (current === definition) return;
     const described = await get('/v1/network');
+    if (described.user !== network.user) return startOver('');
     definition = current;
     if (JSON.stringify(described) === JSON.stringify(network)) return;
     network = described;
@@ -109,7 +115,7 @@ function run(network) {
       clearTimeout(overdue);
       fail(error.status === 401 ? REFUSED : error.message);
       if (error.status === 401) {
-        await signInAgain();
+        await signInAgain(network.user);
         definition = null;
       }
     } finally {
@@ -126,7 +132,7 @@ function run(network) {
     announce();
     open();
   });
-  showDoubts();
+  keepDoubtsOf(network.user);
   layOut();
   poll();
 }

@@ -6,6 +6,7 @@ import {holdsView} from './holds.js';
 import {networkView} from './network.js';
 import {notice} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
+import {removedView} from './removed.js';
 import {rowsView} from './rows.js';
 import {whyView} from './why.js';
 
@@ -25,7 +26,7 @@ const LAG_MS = 8000;
  * this peer's status has changed, or all the time if it `isLive`. A `load` that takes long may `draw` what it has so far,
  * and should stop once it `isOutdated`. One that `hasHeldRows` may name rows that the tables do not show.
  */
-const VIEWS = {table: rowsView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
+const VIEWS = {table: rowsView, removed: removedView, why: whyView, holds: holdsView, conflicts: conflictsView, network: networkView};
 
 /**
  * Fills `main`, and returns the function to call with each state of the peer, which tells whether the page lags behind that.

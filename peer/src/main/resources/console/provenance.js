@@ -1,7 +1,7 @@
 // A row's provenance as a tree: the row on top, below it the rows that each mapping read at its peer, and last the
 // transactions that entered the values.
 import {getAt} from './api.js';
-import {button, html, note, problem, tag} from './dom.js';
+import {button, html, moment, note, problem, tag} from './dom.js';
 import {guestForm} from './tokens.js';
 import {isBeaten, isInView, rowLink, show, showCells, sourcesOf, whyLink} from './values.js';
 
@@ -11,6 +11,9 @@ const STATES = ['shown', 'agrees', 'arriving', 'held', 'hidden', 'overridden', '
 /** A peer searches a whole transaction to answer, so it is not asked at every refresh, and less often the longer that takes. */
 const LEAST_AGE_MS = 3000;
 const REST = 10;
+
+/** Longer than any chain. Round a recursion a trail could go on for long. */
+const MOST_HOPS = 128;
 
 /** Returns the function that draws an explained row. It calls `refresh` when another peer has answered. */
 export function provenance(network, refresh) {
@@ -41,12 +44,10 @@ export function provenance(network, refresh) {
     refresh();
   }
 
-  /** What a mapping read to make these sources. */
-  function rowsRead(mapping, sources) {
-    const found = [...Map.groupBy(sources, source => source.transaction)]
-      .map(([transaction, own]) => premises(mapping, transaction, own));
+  /** What a mapping read, by the answers of its peer. */
+  function rowsRead(mapping, found) {
     const error = found.find(answer => answer.error)?.error;
-    const tables = note(`Rows of ${mapping.reads.join(', ')}`);
+    const tables = [note(`Rows of ${mapping.reads.join(', ')}`), hasRival(mapping) && note(`The route is a guess until ${mapping.source} has answered.`)];
     if (error?.status === 401) return [tables, error.message && problem(error.message), guestForm(mapping.source, askAgain)];
     if (error) return [tables, problem(error.message), button('Ask again', askAgain)];
     if (found.some(answer => !answer.rows)) return [tables, note('Asking…')];
@@ -56,36 +57,44 @@ export function provenance(network, refresh) {
     return [...rows.values()].map(same => html('div', {class: 'premise'}, rowLink(same[0], site), valuesUsed(same.flatMap(sourcesOf))));
   }
 
-  /** The same sources, with the witnesses that they had before a mapping if its peer has told them. */
-  function earlier(mapping, sources) {
-    return [...Map.groupBy(sources, source => source.transaction)].flatMap(([transaction, own]) => {
-      const isUsed = source => source.used && source.witness && source.transaction === transaction;
-      const rows = (premises(mapping, transaction, own).rows ?? []).filter(row => sourcesOf(row).some(isUsed));
-      // A course that the same import has brought leads back to some other student's exam.
-      const witness = rows.filter(row => row.table === rows[0].table).flatMap(sourcesOf).filter(isUsed).map(source => source.witness).join('.');
-      return witness ? own.map(source => ({...source, witness})) : own;
-    });
+  const hasRival = mapping => network.mappings.some(other =>
+    other !== mapping && other.target === mapping.target && other.writes.some(table => mapping.writes.includes(table)));
+
+  /** One hop back for sources of one transaction. Their `way` is a guess, which the peer that it leads to corrects. */
+  function stepBack(sources) {
+    const [{transaction, way}] = sources;
+    const mapping = network.mappings.find(({name}) => name === way.at(-1));
+    const answer = mapping ? premises(mapping, transaction, sources) : {};
+    const isUsed = source => source.used && source.transaction === transaction;
+    const rows = (answer.rows ?? []).filter(row => sourcesOf(row).some(isUsed));
+    // A course that the same import has brought leads back to some other student's exam.
+    const used = rows.filter(row => row.table === rows[0].table).flatMap(sourcesOf).filter(isUsed).sort((a, b) => a.route.length - b.route.length);
+    const witness = used.filter(({route}) => `${route}` === `${used[0].route}`).map(source => source.witness).join('.');
+    return {
+      name: answer.mapping ?? way.at(-1), transaction, answer,
+      earlier: sources.map(source => ({...source, ...used.length ? {witness, way: used[0].route} : {way: source.way.slice(0, -1)}})),
+    };
   }
 
   /** What lies behind the point that these sources reached `hops` mappings before this peer. */
   function branches(sources, hops, hasValues) {
-    const before = source => source.route.at(-1 - hops);
-    const groups = [...Map.groupBy(sources, source => before(source) ?? source.transaction).values()];
-    return html('ul', {}, groups.map(group => {
-      const state = stateOfRoute(group, hasValues);
-      const name = before(group[0]);
-      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(group, state));
+    const steps = [...Map.groupBy(sources, ({way, transaction}) => `${way} ${transaction}`).values()].map(stepBack);
+    return html('ul', {}, [...Map.groupBy(steps, ({name, transaction}) => name ?? transaction).values()].map(group => {
+      const [{name}] = group;
+      const earlier = group.flatMap(step => step.earlier);
+      const state = stateOfRoute(earlier, hasValues);
+      if (!name) return html('li', {class: state}, html('div', {class: 'way'}), entry(earlier, state));
       const mapping = network.mappings.find(candidate => candidate.name === name);
       return html('li', {class: state},
         html('div', {class: 'way'}, html('span', {}, name)),
-        mapping ? card(mapping.source, rowsRead(mapping, group)) : card('?', note('The mapping has been removed.')),
-        branches(mapping ? earlier(mapping, group) : group, hops + 1, hasValues));
+        mapping ? card(mapping.source, rowsRead(mapping, group.map(step => step.answer))) : card('?', note('The mapping has been removed.')),
+        hops < MOST_HOPS && branches(earlier, hops + 1, hasValues));
     }));
   }
 
   return explanation => html('div', {class: 'tree', role: 'figure', 'aria-label': 'Where the row came from'},
     card(network.peer, html('div', {}, `${explanation.table}: `, showCells(explanation.key)), 'self'),
-    branches(sourcesOf(explanation), 0, explanation.cells.some(cell => cell.sources.length)));
+    branches(sourcesOf(explanation).map(source => ({...source, way: source.route})), 0, explanation.cells.some(cell => cell.sources.length)));
 }
 
 const card = (title, content, kind = '') => html('div', {class: `card ${kind}`}, html('strong', {}, title), content);
@@ -114,7 +123,7 @@ function entry(sources, state) {
     [...values.values()].map(line),
     state === 'bare' && html('div', {}, 'but none of its values'),
     html('small', {}, transaction),
-    html('small', {}, new Date(time).toLocaleString()),
+    html('small', {}, moment(time)),
   ], 'entry');
 }
 
@@ -126,8 +135,9 @@ function valuesUsed(sources) {
   const told = sources.filter(source => source.column && (source.used || isBeaten(source)) && !isPassing(source));
   const distinct = Map.groupBy(told, ({column, transaction, value}) => JSON.stringify([column, transaction, value]));
   return [...distinct.values()].map(([source]) => html('div', {title: source.transaction},
-    html(isBeaten(source) ? 'del' : 'span', {}, `${source.column} `, show(source.value)),
+    html(isBeaten(source) || source.state === 'removed' ? 'del' : 'span', {}, `${source.column} `, show(source.value)),
     html('span', {class: 'note'}, ` from ${source.origin}`),
+    source.state === 'removed' && html('small', {}, 'no longer there'),
     source.state === 'arriving' && html('small', {}, 'still arriving there'),
     isBeaten(source) && html('small', {}, `${source.state}: ${source.because}`)));
 }

@@ -7,7 +7,7 @@ import {announce} from './notice.js';
 import {columnNames, ownKeyColumns, pick, tableNamed} from './schema.js';
 import {literal, quoted, sortsAfter} from './sql.js';
 import {undoButton} from './undo.js';
-import {address, isBeaten, isNumeric, show, showCells, whyLink} from './values.js';
+import {address, isBeaten, isNumeric, show, showCells, showHidden, whyLink} from './values.js';
 
 const PAGE_ROWS = 25;
 
@@ -31,7 +31,12 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
     refresh();
   }
 
-  const edit = row => editRow(network, table, row, saved);
+  /** A person's rights may differ from row to row. */
+  function edit(row, hidden, writable) {
+    const columns = table.columns.filter(column => !hidden.includes(column.name)).map(column => ({...column, may_write: writable.includes(column.name)}));
+    const hers = {...table, columns, may_delete: table.may_delete !== false && writable.length === table.columns.length};
+    editRow(network, hers, pick(row, columnNames(hers)), saved);
+  }
 
   function turnTo(row) {
     after = row ? keyOf(row) : '';
@@ -54,14 +59,15 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
   async function line(row) {
     const key = pick(row, table.key);
     const explanation = await why(name, key);
+    const {hidden = [], writable = network.may_write && !network.user ? columnNames(table) : []} = explanation;
     const sources = column => table.key.includes(column)
       ? explanation.existence
       : explanation.cells.find(cell => cell.column === column)?.sources ?? [];
     return [
-      ...table.columns.map(column => cell(table, column, row[column.name], sources(column.name))),
+      ...table.columns.map(column => hidden.includes(column.name) ? showHidden() : cell(table, column, row[column.name], sources(column.name))),
       html('td', {class: 'actions'},
         html('a', {href: whyLink(name, key)}, 'Why?'),
-        (table.may_write ?? network.may_write) && button('Edit', () => edit(row), {'data-row': JSON.stringify(key)})),
+        writable.length > 0 && button('Edit', () => edit(row, hidden, writable), {'data-row': JSON.stringify(key)})),
     ];
   }
 
@@ -90,12 +96,13 @@ export function rowsView(network, refresh, name, typed = '', afterJson = '') {
         button('Previous', () => turnBack(earlier).catch(refresh), {disabled: offset === 0}),
         button('Next', () => turnTo(found[PAGE_ROWS - 1]), {disabled: found.length <= PAGE_ROWS}),
         note(rows.length ? `Rows ${digits(offset + 1)} to ${digits(offset + rows.length)}` : 'No rows', reading),
+        html('a', {href: address('removed', name)}, 'Removed rows'),
         legend()),
     ];
   }
 
   const head = form({class: 'bar'}, search, html('h1', {}, name), filter, html('button', {}, 'Filter'),
-    (table.may_insert ?? network.may_write) && button('Add a row', () => edit(null), {class: 'primary'}));
+    (table.may_insert ?? network.may_write) && button('Add a row', () => editRow(network, table, null, saved), {class: 'primary'}));
   return {head, load};
 }
 

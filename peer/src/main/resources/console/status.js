@@ -12,19 +12,26 @@ export function statusBar({peer, user, may_write: mayWrite}) {
   const summary = html('span', {class: 'summary', role: 'status'});
   const refusal = html('span', {class: 'refusal', role: 'alert'});
   const progress = html('progress', {hidden: true, 'aria-label': 'Catching up'});
-  const toggle = html('input', {type: 'checkbox', role: 'switch', onchange: setOffline});
+  const toggle = html('input', {type: 'checkbox', role: 'switch', onchange: flip});
   const element = html('header', {}, html('strong', {}, peer), summary, progress, refusal,
     mayWrite && !user ? html('label', {class: 'mode'}, toggle, 'Work offline') : html('span', {class: 'mode'}, user ?? 'Read-only'));
   let mostBehind = 0;
   let isReturning = false;
   let switchedAt = 0;
   let clearing;
+  let switching = Promise.resolve();
+  let unanswered = 0;
   // The bar stays in sight, and what else must do so stands under it.
   new ResizeObserver(() => document.documentElement.style.setProperty('--bar', `${element.offsetHeight}px`)).observe(element);
 
-  async function setOffline() {
+  /** Each flip waits for the one before. A disabled switch would lose the focus. */
+  function flip() {
     const offline = toggle.checked;
-    toggle.disabled = true;
+    unanswered++;
+    switching = switching.then(() => setOffline(offline));
+  }
+
+  async function setOffline(offline) {
     clearTimeout(clearing);
     refusal.textContent = '';
     try {
@@ -34,7 +41,7 @@ export function statusBar({peer, user, may_write: mayWrite}) {
       refusal.textContent = `Could not go ${offline ? 'offline' : 'online'}: ${error.message}`;
       clearing = setTimeout(() => refusal.textContent = '', REFUSAL_MS);
     }
-    toggle.disabled = false;
+    unanswered--;
     switchedAt = performance.now();
   }
 
@@ -48,7 +55,7 @@ export function statusBar({peer, user, may_write: mayWrite}) {
     if (behind) progress.value = 1 - behind / mostBehind;
     else progress.removeAttribute('value');
     // A status that was asked for just before the switch moved must not move it back.
-    if (!toggle.disabled && performance.now() - switchedAt > 500) toggle.checked = status.offline;
+    if (!unanswered && performance.now() - switchedAt > 500) toggle.checked = status.offline;
     // Those are the whole peer's, and a person has no page that lists them.
     const hidden = user && {collisions: {count: 0, rows: []}, orphans: {count: 0, rows: []}};
     const {mood, phrases} = summarise({...status, ...hidden}, isReturning);

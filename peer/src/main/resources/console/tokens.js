@@ -4,7 +4,8 @@ import {form, html} from './dom.js';
 /** Without a name, this peer is meant. */
 export const tokenOf = (peer = '') => sessionStorage.getItem(`token ${peer}`);
 
-export const forgetTokens = () => Object.keys(sessionStorage).filter(name => name.startsWith('token ')).forEach(name => sessionStorage.removeItem(name));
+export const forgetTokens = kept => Object.keys(sessionStorage)
+  .filter(name => name.startsWith('token ') && name !== `token ${kept}`).forEach(name => sessionStorage.removeItem(name));
 
 /** Asks for a token, keeps it and calls `done`. */
 export function tokenForm(attributes, peer, label, done, ...rest) {

@@ -31,6 +31,8 @@ export function show(value, {isInItsRow = false} = {}) {
   return html('span', {class: 'value'}, blanks(before), middle, blanks(after));
 }
 
+export const showHidden = () => html('span', {class: 'null', title: 'Your rights do not include this value'}, 'hidden');
+
 /** What cannot be seen at either end of a text: spaces of any kind, line breaks and characters without a width. */
 export function splitAtBlanks(whole) {
   const [before] = whole.match(/^[\s\p{Cf}]*/u);
@@ -75,7 +77,7 @@ export function parse(typed, column) {
   if (column.type === 'BOOLEAN') return typed === 'true';
   if (column.type === 'DATE' || column.type === 'TIMESTAMP') return typed.trim();
   const digits = typed.trim().replace(/^(-?)0+(?=\d)/, '$1');
-  if (!isNumber(digits)) throw new Error(`${column.name} takes a number such as 8 or 8.5, not “${typed}”.`);
+  if (!isNumber(digits)) throw new Error(`${column.name} takes ${column.type === 'INTEGER' ? 'a whole number' : 'a number such as 8 or 8.5'}, not “${typed}”.`);
   // 7.000 may be seven thousand.
   if (column.type === 'INTEGER' && digits.includes('.')) throw new Error(`${column.name} takes a whole number, not ${digits}.`);
   return JSON.rawJSON(rounded(digits, column) ?? digits);

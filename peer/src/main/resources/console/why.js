@@ -1,6 +1,6 @@
 // Where a row came from: its provenance, every value that reached each cell, and its history.
 import {parseJson, why} from './api.js';
-import {grid, html, note, tag} from './dom.js';
+import {grid, html, moment, note, tag} from './dom.js';
 import {historyOf} from './history.js';
 import {provenance} from './provenance.js';
 import {reason} from './undo.js';
@@ -14,7 +14,7 @@ export function whyView(network, refresh, table, keyJson) {
     source.column ?? html('em', {}, 'the row itself'),
     source.column && show(source.value),
     tag(source.state),
-    [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, new Date(source.time).toLocaleString())],
+    [source.transaction, html('small', {title: `Stamp ${source.stamp}`}, moment(source.time))],
     reason(network, explanation, source, refresh),
   ];
 

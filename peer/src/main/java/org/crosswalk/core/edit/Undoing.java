@@ -252,6 +252,11 @@ public final class Undoing {
 
     private void requireNothingSince(Change change, List<Change> taken) {
         Rel rel = change.rel;
+        // Whatever has its key now is another row.
+        boolean isOrphan = change.kind == State.EDIT
+                && !rel.isBindings()
+                && shown.orphans(rel, change.row).stream()
+                        .anyMatch(mark -> mark.stamp().equals(target));
         for (List<Value> spelling : shown.spellings(rel, rel.key, change.row)) {
             Row row = rows.get(rel, spelling);
             rows.reach(row, target);
@@ -260,6 +265,7 @@ public final class Undoing {
                             && event.tau.origin() == plan.self
                             && event.tau.txn().isAfter(target)
                             && overlaps(event, change)
+                            && (!isOrphan || event.body.birth().equals(change.body.birth()))
                             && !isUndone(row, event.tau.txn())
                             && row.events.stream()
                                     .noneMatch(other -> other.tau.equals(event.tau) && other.kind == State.UNDO))

@@ -1,7 +1,9 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.replay.Change;
@@ -15,6 +17,7 @@ import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Signature;
+import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,18 @@ final class Commits {
         Tau stamp = in.tau();
         String text =
                 stamp.isOld() ? OldIds.stamp(stamp.clock(), core.plan.peers.get(core.plan.self)) : stamp.sortable();
-        return Memo.read(id, in).answer(edits, core.plan.name(stamp), text);
+        return Memo.read(id, in).answer(edits, core.plan.name(stamp), text, definitions());
+    }
+
+    /** Each that this peer has had. */
+    private Stream<Peer> definitions() {
+        String self = core.plan.peers.get(core.plan.self);
+        return Stream.iterate(
+                        core.plan.network.edition(),
+                        Objects::nonNull,
+                        edition -> edition.earlier().edition())
+                .flatMap(edition -> Stream.ofNullable(edition.earlier().peers().get(self)))
+                .distinct();
     }
 
     /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. */

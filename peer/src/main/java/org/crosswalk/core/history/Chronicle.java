@@ -1,10 +1,12 @@
 package org.crosswalk.core.history;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.AbstractSequentialIterator;
 import com.google.common.collect.Iterators;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Rel;
@@ -13,6 +15,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.model.api.HistoryQuery;
+import org.crosswalk.model.api.Search;
 import org.crosswalk.model.api.Signature;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Table;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chronicle {
     private final HistorySources sources;
     private final HistoryQuery question;
+    private final Moves moves;
 
     /** The transaction of the client's cursor. */
     private final Tau first;
@@ -31,6 +35,7 @@ public final class Chronicle {
     private Chronicle(HistorySources sources, HistoryQuery question) {
         this.sources = sources;
         this.question = question;
+        moves = new Moves(sources);
         first = question.after() == null ? Tau.NONE : Tau.parse(question.after().split("\\.", 2)[0]);
     }
 
@@ -40,25 +45,54 @@ public final class Chronicle {
         Rel rel = question.table() == null
                 ? null
                 : sources.plan().rel(question.table().name());
-        Iterator<List<HistoryQuery.Entry>> found =
+        Iterator<List<Difference>> found =
                 rel != null && question.key() != null ? chronicle.ofRow(rel, question.key()) : chronicle.byTime(rel);
         String after = Strings.nullToEmpty(question.after());
-        return Iterators.transform(found, entries -> {
+        Iterator<List<HistoryQuery.Entry>> entries = Iterators.concat(Iterators.transform(
+                found,
+                some -> chronicle.entries(some.stream()
+                        .filter(one -> one.change().isChange() && cursor(one).compareTo(after) > 0)
+                        .toList())));
+        return Iterators.transform(entries, some -> {
             sources.rows().trim();
-            return entries.stream()
-                    .filter(entry -> entry.isChange() && entry.cursor().compareTo(after) > 0)
-                    .toList();
+            return some;
         });
     }
 
-    private Iterator<List<HistoryQuery.Entry>> ofRow(Rel rel, List<Value> key) {
+    private static String cursor(Difference difference) {
+        return difference.change().at().sortable() + "." + difference.place();
+    }
+
+    /** At least one element. */
+    private Iterator<List<HistoryQuery.Entry>> entries(List<Difference> differences) {
+        return differences.isEmpty()
+                ? Iterators.singletonIterator(List.of())
+                : Iterators.concat(Iterators.transform(differences.iterator(), this::afterItsSearch));
+    }
+
+    private Iterator<List<HistoryQuery.Entry>> afterItsSearch(Difference difference) {
+        Search<Optional<Step.Change>> earlier = moves.before(difference);
+        return new AbstractSequentialIterator<List<HistoryQuery.Entry>>(List.of()) {
+            @Override
+            protected @Nullable List<HistoryQuery.Entry> computeNext(List<HistoryQuery.Entry> last) {
+                if (!last.isEmpty()) {
+                    return null;
+                }
+                return earlier.advance()
+                        ? List.of()
+                        : List.of(entry(difference, earlier.result().orElse(null)));
+            }
+        };
+    }
+
+    private Iterator<List<Difference>> ofRow(Rel rel, List<Value> key) {
         RowName row = new RowName(rel.index, key);
         return Iterators.transform(
                 new ListedChanges(sources, row, first),
-                change -> isAskedFor(change.at()) ? List.of(entry(new Difference("", row, change))) : List.of());
+                change -> isAskedFor(change.at()) ? List.of(new Difference("", row, change)) : List.of());
     }
 
-    private Iterator<List<HistoryQuery.Entry>> byTime(@Nullable Rel only) {
+    private Iterator<List<Difference>> byTime(@Nullable Rel only) {
         Iterator<Tau> transactions = Stream.iterate(
                         firstFrom(first), txn -> !txn.equals(Tau.NEVER), txn -> firstFrom(txn.next()))
                 .iterator();
@@ -66,11 +100,9 @@ public final class Chronicle {
             String place = txn.equals(first) && question.after() instanceof String after
                     ? after.substring(after.indexOf('.') + 1)
                     : "";
-            return Iterators.transform(
-                    isAskedFor(txn)
-                            ? new Effects(sources, txn, only).from(place)
-                            : Iterators.singletonIterator(List.<Difference>of()),
-                    some -> some.stream().map(this::entry).toList());
+            return isAskedFor(txn)
+                    ? new Effects(sources, txn, only).from(place)
+                    : Iterators.singletonIterator(List.<Difference>of());
         }));
     }
 
@@ -124,7 +156,7 @@ public final class Chronicle {
         return txn.origin() == sources.plan().self ? Signatures.at(txn.clock(), sources.rows().batch) : Signature.NONE;
     }
 
-    private HistoryQuery.Entry entry(Difference difference) {
+    private HistoryQuery.Entry entry(Difference difference, Step.@Nullable Change movedFrom) {
         ListedChange change = difference.change();
         Table table = sources.plan().rels.get(difference.row().table()).table;
         return new HistoryQuery.Entry(
@@ -133,6 +165,7 @@ public final class Chronicle {
                 signature(change.at()),
                 new Step.Change(table, difference.row().key(), change.before()),
                 new Step.Change(table, difference.row().key(), change.after()),
-                change.at().sortable() + "." + difference.place());
+                movedFrom,
+                cursor(difference));
     }
 }

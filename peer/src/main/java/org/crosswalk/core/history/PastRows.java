@@ -93,6 +93,12 @@ final class PastRows {
             return nextChange;
         }
 
+        /** However the key is spelled. */
+        @Nullable
+        Image image(Rel rel, List<Value> key) {
+            return tables.row(rel, key);
+        }
+
         /** Null unless one showed under just this key. */
         @Nullable
         List<Value> row(Rel rel, List<Value> key) {

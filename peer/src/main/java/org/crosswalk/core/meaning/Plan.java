@@ -229,6 +229,15 @@ public final class Plan {
         return peer >= peers.size() && laterPeers.get(peer) instanceof String name ? name : latest.numbers.name(peer);
     }
 
+    /** The reverse of {@link #peerName}, or -1. */
+    public int peerNamed(String name) {
+        return laterPeers.entrySet().stream()
+                .filter(later -> later.getValue().equals(name))
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(latest.numbers.peer(name));
+    }
+
     /** That of the latest edition that the peer knows of, though it may not need it. It serves only to name things for clients. */
     public Atlas latest() {
         return latest;

@@ -2,10 +2,12 @@ package org.crosswalk.core.request;
 
 import com.google.common.hash.HashCode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.network.Peer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,14 @@ public record Memo(String id, @Nullable HashCode fingerprint, List<Outcome.Gener
 
     /** The answer to a later request with this id, given the transaction that the first one became. */
     public Outcome answer(List<Edit> edits, String transaction, String stamp) {
-        if (fingerprint == null || fingerprint.equals(RequestFingerprint.of(edits))) {
+        return answer(edits, transaction, stamp, Stream.empty());
+    }
+
+    /** The first request may have come under an earlier definition of the peer, and been fitted to narrower columns. */
+    public Outcome answer(List<Edit> edits, String transaction, String stamp, Stream<Peer> earlier) {
+        if (fingerprint == null
+                || fingerprint.equals(RequestFingerprint.of(edits))
+                || earlier.anyMatch(peer -> fingerprint.equals(RequestFingerprint.of(edits, peer.tables())))) {
             return new Outcome.Committed(transaction, stamp, generated);
         }
         return new Outcome.Refused(

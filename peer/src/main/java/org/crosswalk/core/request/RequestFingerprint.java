@@ -16,17 +16,27 @@ import org.crosswalk.model.value.Value;
 final class RequestFingerprint {
     private static final int BYTES = 16;
 
-    private RequestFingerprint() {}
+    private final Map<String, Table> earlier;
+
+    private RequestFingerprint(Map<String, Table> earlier) {
+        this.earlier = earlier;
+    }
 
     static HashCode of(List<Edit> edits) {
+        return of(edits, Map.of());
+    }
+
+    /** As it was while the stored tables were these. */
+    static HashCode of(List<Edit> edits, Map<String, Table> earlier) {
+        RequestFingerprint then = new RequestFingerprint(earlier);
         Hasher hasher = Hashing.sha256().newHasher();
-        edits.forEach(edit -> hasher.putBytes(encode(edit).toBytes()));
+        edits.forEach(edit -> hasher.putBytes(then.encode(edit).toBytes()));
         byte[] start = new byte[BYTES];
         var _ = hasher.hash().writeBytesTo(start, 0, BYTES);
         return HashCode.fromBytes(start);
     }
 
-    private static Encoder encode(Edit edit) {
+    private Encoder encode(Edit edit) {
         Encoder out = new Encoder();
         return switch (edit) {
             case Edit.Insert(var table, var cells) ->
@@ -55,20 +65,25 @@ final class RequestFingerprint {
         };
     }
 
-    private static Encoder cells(Table table, Encoder out, Map<Integer, Value> cells) {
+    private Encoder cells(Table table, Encoder out, Map<Integer, Value> cells) {
         return out.list(
                 new TreeMap<>(cells).entrySet(),
                 cell -> out.number(cell.getKey()).value(fitted(table, cell.getKey(), cell.getValue())));
     }
 
-    private static List<Value> fitted(Table table, List<Value> key) {
+    private List<Value> fitted(Table table, List<Value> key) {
         return IntStream.range(0, key.size())
                 .mapToObj(i -> fitted(table, table.key().get(i), key.get(i)))
                 .toList();
     }
 
     /** A number in a key or an expect is not rounded, but it counts as rounded here, as it does in the hashes that are stored. */
-    private static Value fitted(Table table, int column, Value value) {
-        return table.columns().get(column).type().fitOrKeep(value);
+    private Value fitted(Table table, int column, Value value) {
+        Table then = earlier.getOrDefault(table.name(), table);
+        return (column < then.columns().size() ? then : table)
+                .columns()
+                .get(column)
+                .type()
+                .fitOrKeep(value);
     }
 }

@@ -50,7 +50,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
                 (traced.hasJobs().getAsBoolean() && traced.rows().isUnsettled.test(txn))
                         || (isOwn
                                 && !traced.delivery().pages.isSealed(txn)
-                                && traced.delivery().status().stream().anyMatch(Status.Link::connected));
+                                && traced.delivery().status().stream().anyMatch(this::maySeal));
         sources = new ValueSources(traced);
         touched = new Touched(traced, txn, carriers);
         recipients = new Recipients(traced, txn);
@@ -61,6 +61,12 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         } else if (!isOwn) {
             carriers.stream().filter(traced.gate()::isOpen).findFirst().ifPresent(this::keptBackBy);
         }
+    }
+
+    /** A laptop's transactions are sealed by its campus, which hears of one only with a message. */
+    private boolean maySeal(Status.Link link) {
+        return link.connected()
+                && (link.backlog() > 0 || !traced.plan().atlas.numbers.laptops().get(traced.plan().self));
     }
 
     private void keptBackBy(Tau other) {

@@ -33,8 +33,13 @@ public record Traced(
         Visibility visibility,
         Holds holds,
         BooleanSupplier hasJobs) {
+    /** The origin may be retired, or have come with an edition that this peer has not needed. */
     Tau stampOf(TransactionId id) {
-        return Tau.stamp(id.clock(), plan.latest().numbers.peer(id.origin()));
+        int origin = plan.peerNamed(id.origin());
+        if (origin < 0) {
+            throw new TransactionId.UnknownOriginException(id);
+        }
+        return Tau.stamp(id.clock(), origin);
     }
 
     /** As the list of holds has it, or null. */

@@ -3,6 +3,7 @@ package org.crosswalk.host.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -61,6 +62,10 @@ public final class Whereabouts {
             return receipt().path("state").asText();
         }
 
+        boolean hasIt() {
+            return Set.of("shown", "lost", "held").contains(state());
+        }
+
         Stream<Map.Entry<String, JsonNode>> recipients() {
             return receipts.stream().flatMap(one -> one.path("passes_with").propertyStream());
         }
@@ -71,15 +76,25 @@ public final class Whereabouts {
 
     private static final List<String> WORST_FIRST = List.of("held", "not_yet", "lost", "shown", "unaffected");
 
+    /** Of a peer that does not know the origin, since nothing of that has come to it yet. */
+    private static final Reply UNHEARD =
+            new Reply(List.of(JsonNodeFactory.instance.objectNode().put("state", "not_yet")), null);
+
     private Whereabouts() {}
 
-    /** Throws if its origin says that there is no such transaction. */
+    /** Throws if there is no such transaction. Its origin may be retired, or a laptop that this definition lacks. */
     public static SortedMap<String, Place> of(Informants peers, Network network, String origin, String transaction)
             throws IOException, InterruptedException {
         SortedMap<String, Reply> replies =
                 StatusSurvey.each(network.peers().keySet(), peer -> ask(peers, peer, transaction, Set.of(transaction)));
-        if (requireNonNull(replies.get(origin)).failure() instanceof ApiException refusal && refusal.status() == 404) {
+        if (replies.getOrDefault(origin, UNHEARD).failure() instanceof ApiException refusal
+                && refusal.status() == 404) {
             throw refusal;
+        }
+        if (!replies.containsKey(origin) && replies.values().stream().noneMatch(Reply::hasIt)) {
+            throw new IOException(
+                    "'" + transaction + "' is not the id of a transaction of this network: it has no peer " + origin
+                            + ", and none that answers has anything of it");
         }
         Map<String, Set<String>> carriers = new TreeMap<>();
         Set<String> again = addCarriers(replies, transaction, carriers);
@@ -116,7 +131,11 @@ public final class Whereabouts {
             }
             return new Reply(receipts, null);
         } catch (IOException e) {
-            return new Reply(List.of(), e);
+            return e instanceof ApiException refusal
+                            && refusal.status() == 400
+                            && String.valueOf(e.getMessage()).contains("is not the id")
+                    ? UNHEARD
+                    : new Reply(List.of(), e);
         }
     }
 
@@ -128,17 +147,14 @@ public final class Whereabouts {
         Set<String> open = new HashSet<>();
         replies.forEach((peer, reply) -> {
             boolean isWaiting = reply.receipt().at("/hold/reason").asText().equals("waiting_for_peer");
-            if (isWaiting
-                    || reply.receipt().has("passing")
-                    || (senders.containsKey(peer)
-                            && !Set.of("shown", "lost", "held").contains(reply.state()))) {
+            if (isWaiting || reply.receipt().has("passing") || (senders.containsKey(peer) && !reply.hasIt())) {
                 open.add(peer);
             }
         });
         addDownstream(network, replies, open);
         SortedMap<String, Place> places = new TreeMap<>();
         replies.forEach((peer, reply) -> places.put(peer, place(reply, senders.get(peer), open.contains(peer))));
-        for (JsonNode owner : requireNonNull(replies.get(origin)).receipt().path("deletes_rows_of")) {
+        for (JsonNode owner : replies.getOrDefault(origin, UNHEARD).receipt().path("deletes_rows_of")) {
             places.computeIfPresent(
                     owner.asText(),
                     (peer, place) -> (place.state() == State.UNCONCERNED || place.state() == State.SHOWS)

@@ -52,7 +52,10 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
                 .filter(edit ->
                         !(edit instanceof Edit.Author || edit instanceof Edit.Reason || edit instanceof Edit.Terms))
                 .count();
-        return outcome(transaction).thenApply(outcome -> switch (isPersons ? Redaction.outcome(outcome) : outcome) {
+        return outcome(transaction).thenApply(outcome -> switch (isPersons
+                        && !new OwnWords(peer, transaction.edits()).cover(outcome)
+                ? Redaction.outcome(outcome)
+                : outcome) {
             case Outcome.Refused refused
             when refused.code().equals(ForbiddenException.CODE) ->
                 new ApiError(403, refused.code(), refused.message()).reply();

@@ -9,6 +9,9 @@ import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Premises;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** How the explanation of a row looks in JSON. */
 final class Explanations {
@@ -32,8 +35,16 @@ final class Explanations {
         out.writeEndObject();
     }
 
-    static void why(JsonGenerator out, Explanation explanation) throws IOException {
+    /** As far as these rights allow. */
+    static void why(JsonGenerator out, Explanation all, List<Value> asked, @Nullable Rights rights) throws IOException {
         out.writeStartObject();
+        fields(out, rights == null ? all : Redaction.why(all, asked, rights.of(all.table())));
+        RightsInJson.hidden(out, "hidden", rights, all.table(), all.row());
+        RightsInJson.writable(out, rights, all.table(), all.row());
+        out.writeEndObject();
+    }
+
+    private static void fields(JsonGenerator out, Explanation explanation) throws IOException {
         ReportsInJson.tableAndKey(out, explanation.table(), explanation.key());
         ReportsInJson.row(out, explanation.table(), explanation.row());
         sources(out, "existence", explanation.existence());
@@ -45,13 +56,14 @@ final class Explanations {
             out.writeEndObject();
         }
         out.writeEndArray();
-        out.writeEndObject();
     }
 
     private static void rows(JsonGenerator out, List<Explanation> rows) throws IOException {
         out.writeArrayFieldStart("rows");
         for (Explanation row : rows) {
-            why(out, row);
+            out.writeStartObject();
+            fields(out, row);
+            out.writeEndObject();
         }
         out.writeEndArray();
     }
@@ -71,6 +83,8 @@ final class Explanations {
             ReportsInJson.state(out, source.fate().state());
             if (source.fate().by() != null) {
                 out.writeStringField("by", source.fate().by());
+            }
+            if (source.fate().because() != null) {
                 out.writeStringField("because", source.fate().because());
             }
             if (source.isUsed()) {

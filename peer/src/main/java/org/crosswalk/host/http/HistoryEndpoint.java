@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Search;
 import org.crosswalk.model.api.Step;
@@ -98,8 +99,7 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
                 return false;
             }
             entries.next().stream()
-                    .map(entry -> entry.map(this::readable))
-                    .filter(HistoryQuery.Entry::isChange)
+                    .filter(entry -> entry.map(this::readable).isChange())
                     .forEach(this::add);
             return true;
         }
@@ -113,7 +113,8 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
             hasMore = found.size() >= limit || weight >= MOST_WEIGHT;
             if (!hasMore) {
                 found.add(entry);
-                weight += entry.before().weight() + entry.after().weight();
+                weight += readable(entry.before()).weight()
+                        + readable(entry.after()).weight();
             }
         }
 
@@ -128,7 +129,8 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
         private void write(JsonGenerator out) throws IOException {
             out.writeStartObject();
             out.writeArrayFieldStart("history");
-            for (HistoryQuery.Entry entry : found) {
+            for (HistoryQuery.Entry whole : found) {
+                HistoryQuery.Entry entry = whole.map(this::readable);
                 out.writeStartObject();
                 out.writeStringField("transaction", entry.transaction());
                 out.writeStringField("time", MILLISECONDS.format(entry.time()));
@@ -138,6 +140,22 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
                 ReportsInJson.tableAndKey(out, table, entry.after().key());
                 ReportsInJson.row(out, "before", table, entry.before().row());
                 ReportsInJson.row(out, "after", table, entry.after().row());
+                if (entry.movedFrom() instanceof Step.Change old && old.row() != null) {
+                    out.writeFieldName("moved_from");
+                    ValueJson.writeKey(out, old.table(), old.key());
+                }
+                RightsInJson.hidden(
+                        out,
+                        "hidden_before",
+                        rights,
+                        whole.before().table(),
+                        whole.before().row());
+                RightsInJson.hidden(
+                        out,
+                        "hidden_after",
+                        rights,
+                        whole.after().table(),
+                        whole.after().row());
                 out.writeEndObject();
             }
             out.writeEndArray();

@@ -23,17 +23,29 @@ public record HistoryQuery(
         Instant until,
         @Nullable String after) {
 
-    /** What one transaction did to one row. Both changes have the same table and key. */
+    /**
+     * What one transaction did to one row. {@code before} and {@code after} have the same table and key.
+     *
+     * @param movedFrom for an insert that only gives a row another key: the row under its old one
+     */
     public record Entry(
             String transaction,
             Instant time,
             Signature signature,
             Step.Change before,
             Step.Change after,
+            Step.@Nullable Change movedFrom,
             String cursor) {
         /** As somebody sees it who sees each row in this form. */
         public Entry map(UnaryOperator<Step.Change> form) {
-            return new Entry(transaction, time, signature, form.apply(before), form.apply(after), cursor);
+            return new Entry(
+                    transaction,
+                    time,
+                    signature,
+                    form.apply(before),
+                    form.apply(after),
+                    movedFrom == null ? null : form.apply(movedFrom),
+                    cursor);
         }
 
         public boolean isChange() {

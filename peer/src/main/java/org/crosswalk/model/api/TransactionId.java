@@ -4,6 +4,15 @@ import java.util.Optional;
 
 /** The id by which clients know a transaction, such as {@code north:42}. */
 public record TransactionId(String origin, long clock) {
+    /** The peer that was asked has never heard of the origin. */
+    public static final class UnknownOriginException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public UnknownOriginException(TransactionId id) {
+            super(id.toString());
+        }
+    }
+
     /** Nothing if the text has another form. */
     public static Optional<TransactionId> parse(String text) {
         String[] parts = text.split(":", -1);

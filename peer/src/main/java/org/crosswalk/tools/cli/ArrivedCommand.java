@@ -37,7 +37,7 @@ final class ArrivedCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Map<String, Place> places =
-                Whereabouts.of(network.informants(), network.read(), network.originOf(transaction), transaction);
+                Whereabouts.of(network.informants(), network.running(), network.originOf(transaction), transaction);
         boolean namesBystanders = count(places, State.UNREACHABLE_UNCONCERNED) <= MAX_BYSTANDERS;
         List<List<String>> rows = new ArrayList<>(List.of(List.of("registry", "state", "")));
         places.entrySet().stream()

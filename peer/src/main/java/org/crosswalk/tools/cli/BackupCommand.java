@@ -26,6 +26,7 @@ final class BackupCommand implements Callable<Integer> {
     @Parameters(
             index = "2",
             paramLabel = "FILE",
+            converter = OutputFile.Name.class,
             description = "The zip file to make. An older one is replaced once the new one is whole.")
     private Path file;
 

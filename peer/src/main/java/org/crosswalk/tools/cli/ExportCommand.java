@@ -32,7 +32,12 @@ final class ExportCommand implements Callable<Integer> {
     @Parameters(index = "2", paramLabel = "TABLE", description = "The table to write.")
     private String table;
 
-    @Parameters(index = "3", arity = "0..1", paramLabel = "FILE", description = "Without it, standard output.")
+    @Parameters(
+            index = "3",
+            arity = "0..1",
+            paramLabel = "FILE",
+            converter = OutputFile.Name.class,
+            description = "Without it, standard output.")
     private @Nullable Path file;
 
     @Override
@@ -49,7 +54,7 @@ final class ExportCommand implements Callable<Integer> {
 
     /** Returns the number of rows. */
     private long writeTo(Writer out) throws IOException {
-        RemoteTables remote = peer.tables();
+        RemoteTables remote = peer.tablesInFolder();
         PeerClient.Export export = remote.client().export(remote.table(table).name());
         try (Reader csv = new InputStreamReader(export.csv(), UTF_8)) {
             csv.transferTo(out);

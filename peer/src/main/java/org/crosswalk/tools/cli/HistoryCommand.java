@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.crosswalk.host.client.HistoryPages;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
@@ -75,11 +76,17 @@ final class HistoryCommand implements Callable<Integer> {
             isWanted = entry -> lookup.matches(entry.path("before")) || lookup.matches(entry.path("after"));
         }
         HistoryReport report = new HistoryReport(format, spec.commandLine().getOut());
-        do {
-            JsonNode page = remote.client().history(parameters);
-            report.print(page.path("history").valueStream().filter(isWanted).toList());
-            parameters.compute("after", (_, _) -> page.path("next").textValue());
-        } while (parameters.containsKey("after"));
+        HistoryPages pages = new HistoryPages(remote.client());
+        if (tableName != null
+                && parameters.containsKey("key")
+                && cells.size() == remote.table(tableName).key().size()) {
+            report.print(pages.throughEarlierKeys(parameters));
+        } else {
+            Predicate<JsonNode> filter = isWanted;
+            pages.forEach(
+                    parameters,
+                    page -> report.print(page.stream().filter(filter).toList()));
+        }
         report.end();
         return 0;
     }

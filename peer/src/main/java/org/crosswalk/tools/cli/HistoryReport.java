@@ -98,6 +98,9 @@ final class HistoryReport {
     }
 
     private static String kind(JsonNode entry) {
+        if (entry.has("moved_from")) {
+            return "new key";
+        }
         return entry.path("before").isNull() ? "insert" : entry.path("after").isNull() ? "delete" : "update";
     }
 

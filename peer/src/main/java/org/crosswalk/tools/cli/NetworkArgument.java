@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.crosswalk.host.client.Informants;
 import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.definition.DefinitionException;
 import org.crosswalk.host.process.Applied;
 import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.network.Network;
@@ -17,6 +18,7 @@ final class NetworkArgument {
     Path folder;
 
     private @Nullable Network network;
+    private @Nullable Network inForce;
 
     Network read() {
         if (network == null) {
@@ -25,16 +27,31 @@ final class NetworkArgument {
         return network;
     }
 
+    /** For commands that only call peers. Those run on while the folder has a mistake that has not been applied. */
+    Network running() {
+        try {
+            return inForce == null ? read() : inForce;
+        } catch (DefinitionException mistake) {
+            try {
+                inForce = new Applied(folder).inForce(() -> {
+                    throw mistake;
+                });
+                return inForce;
+            } catch (IOException _) {
+                throw mistake;
+            }
+        }
+    }
+
     /** Fails with a message for the user if there is none of this name. */
     Peer peer(String name) {
-        return read().peer(name);
+        return running().peer(name);
     }
 
     /** The peer that committed the transaction with this id. */
     String originOf(String transaction) {
         return TransactionId.parse(transaction)
                 .map(TransactionId::origin)
-                .filter(origin -> read().peers().containsKey(origin))
                 .orElseThrow(
                         () -> new IllegalArgumentException(
                                 "'" + transaction
@@ -42,7 +59,7 @@ final class NetworkArgument {
     }
 
     Informants informants() {
-        return Informants.of(folder, read());
+        return Informants.of(folder, running());
     }
 
     PeerClient client(String name) throws IOException {

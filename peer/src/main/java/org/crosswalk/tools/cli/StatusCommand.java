@@ -39,7 +39,7 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Network definition = network.read();
+        Network definition = network.running();
         StatusSurvey sweep = StatusSurvey.of(network.folder, definition);
         var attachments = StatusSurvey.each(sweep.statuses().keySet(), peer -> attachment(definition.peer(peer)));
         List<List<String>> rows = new ArrayList<>();
@@ -84,7 +84,7 @@ final class StatusCommand implements Callable<Integer> {
         PrintWriter err = spec.commandLine().getErr();
         boolean isNoneRevoked = true;
         Optional<String> warning = Optional.empty();
-        for (String peer : network.read().peers().keySet()) {
+        for (String peer : network.running().peers().keySet()) {
             Credentials own = Credentials.of(network.folder, peer);
             if (own.hasCertificate()) {
                 X509Certificate certificate = own.certificate();

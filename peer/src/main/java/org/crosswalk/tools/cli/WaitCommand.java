@@ -34,12 +34,12 @@ final class WaitCommand implements Callable<Integer> {
         if (!(timeoutSeconds >= 0)) {
             throw new ParameterException(spec.commandLine(), "--timeout cannot be negative");
         }
-        Quiet quiet = new Quiet(network.read());
+        Quiet quiet = new Quiet(network.running());
         // A sweep costs every peer a turn, so a large network is asked less often.
-        Duration pause = Duration.ofMillis(50 + network.read().peers().size());
+        Duration pause = Duration.ofMillis(50 + network.running().peers().size());
         long startNs = System.nanoTime();
         for (int sweeps = 1; ; sweeps++) {
-            StatusSurvey sweep = StatusSurvey.of(network.folder, network.read());
+            StatusSurvey sweep = StatusSurvey.of(network.folder, network.running());
             boolean reached = quiet.isReached(sweep, System.nanoTime());
             if (reached || (sweeps > 1 && (System.nanoTime() - startNs) / 1e9 >= timeoutSeconds)) {
                 report(sweep, quiet, reached);
@@ -53,7 +53,7 @@ final class WaitCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         if (reached) {
             out.println("Quiet: " + sweep.statuses().size() + " of "
-                    + network.read().peers().size() + " peers answer.");
+                    + network.running().peers().size() + " peers answer.");
         } else {
             spec.commandLine().getErr().println("crosswalk: the network did not come to rest in time");
             list(out, "Still at work", Quiet.working(sweep));

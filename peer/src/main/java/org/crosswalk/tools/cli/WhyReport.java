@@ -32,7 +32,7 @@ record WhyReport(NetworkArgument network, String peer, PrintWriter out) {
         if (lines.size() > 1) {
             Columns.print(lines, out);
         }
-        for (Trail trail : Trail.behind(explanation, network.informants(), network.read())) {
+        for (Trail trail : Trail.behind(explanation, network.informants(), network.running())) {
             out.println();
             Columns.line(trail.transaction() + " came here", out);
             trail.hops().forEach(this::print);

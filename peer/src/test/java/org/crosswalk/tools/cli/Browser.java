@@ -77,6 +77,15 @@ final class Browser implements AutoCloseable {
         awaitText("header", peer.name());
     }
 
+    /** The key is JSON with single quotes. */
+    void openWhy(String table, String key) {
+        driver.executeScript(
+                "location.hash = `#why/${arguments[0]}/${encodeURIComponent(arguments[1])}`",
+                table,
+                key.replace('\'', '"'));
+        awaitText("th", "Entered in");
+    }
+
     void becomePhone() {
         driver.executeCdpCommand(
                 "Emulation.setDeviceMetricsOverride",

@@ -26,17 +26,12 @@ class ConsoleUndoScopeTest extends WithOwnNetwork {
         browser.signIn(registry, "north");
     }
 
-    private void openWhy() {
-        browser.driver.executeScript("location.hash = '#why/exam/' + encodeURIComponent('{\"id\":1}')");
-        browser.awaitText("th", "Entered in");
-    }
-
     @Test
     void aDeleteComesBackWithWhatItsActionsTook() {
         registry.commit(
                 "north",
                 "INSERT INTO appeal VALUES (1, 1); INSERT INTO script VALUES (1, 1); DELETE FROM exam WHERE id = 1");
-        openWhy();
+        browser.openWhy("exam", "{'id':1}");
 
         browser.click("Undo");
         assertThat(browser.awaitQuestion().getText()).contains("1 row of appeal", "1 row of script");
@@ -50,7 +45,7 @@ class ConsoleUndoScopeTest extends WithOwnNetwork {
     @Test
     void oneOfSeveralDeletedRowsComesBackAlone() {
         registry.commit("north", "INSERT INTO appeal VALUES (1, 2); DELETE FROM exam");
-        openWhy();
+        browser.openWhy("exam", "{'id':1}");
 
         browser.click("Undo");
 
@@ -61,7 +56,7 @@ class ConsoleUndoScopeTest extends WithOwnNetwork {
     @Test
     void theRemovedValueIsTheOneThatComesBack() {
         registry.commit("north", "UPDATE exam SET grade = 9 WHERE id = 1; DELETE FROM exam WHERE id = 1");
-        openWhy();
+        browser.openWhy("exam", "{'id':1}");
 
         assertThat(browser.texts("td[data-label=Value]")).containsExactly("", "9");
         assertThat(registry.ok("why", "north", "exam", "id=1"))

@@ -22,6 +22,8 @@ class DatesAndOffsetsTest {
                 Map.entry("day <> '2001-03-04T00:00:00.000+05:30'", false),
                 Map.entry("day < '2001-03-04T00:30:00+01'", false),
                 Map.entry("day = '2001-03-04T00:30:00+01:00'", true),
+                Map.entry("day('2001-03-04T00:30:00+01:00') = 4", true),
+                Map.entry("EXTRACT(YEAR FROM '2001-12-31T23:30:00-01:00') = 2001", true),
                 Map.entry("day >= '2001-03-04T10:00Z'", true),
                 Map.entry("day < TIMESTAMP '2001-03-04T10:00Z'", true),
                 Map.entry("day BETWEEN '2001-03-04T00:00:00-05:00' AND '2001-03-04T00:00:00+05:00'", true),

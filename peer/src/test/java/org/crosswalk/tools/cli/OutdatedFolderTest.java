@@ -3,6 +3,7 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,25 @@ class OutdatedFolderTest extends WithOwnNetwork {
                 "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2) DEFAULT 1.25, room VARCHAR(9));");
         start();
         registry.commit("north", "INSERT INTO exam VALUES (1, 7.25, NULL), (2, 5, NULL)");
+    }
+
+    @Test
+    void aMistakeThatHasNotBeenAppliedStopsNoClient() throws Exception {
+        Site site = new Site(scratch.resolve("net"), scratch.resolve("data"));
+        TestNetwork network = new TestNetwork(site.net()).campus("south");
+        site.up();
+        try {
+            network.mapping("half", "south.student(id:");
+
+            Site.run(0, "sql", site.net(), "south", "INSERT INTO student VALUES (1, 'Ada')");
+            Site.run(0, "import", site.net(), "south", "student", sheet("id,name", "2,Bo"));
+            Site.run(0, "backup", site.net(), "south", scratch.resolve("south.zip"));
+            Site.run(0, "status", site.net());
+            site.settle();
+            assertThat(Site.run(1, "check", site.net())).contains("half.map");
+        } finally {
+            site.down();
+        }
     }
 
     @Test

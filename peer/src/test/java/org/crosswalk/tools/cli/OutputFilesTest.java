@@ -58,4 +58,10 @@ class OutputFilesTest {
         assertThat(toml).isSymbolicLink();
         assertThat(kept).content().contains("accept_deletes", "ada");
     }
+
+    @Test
+    void aDashOrAFolderIsNoFile() {
+        assertThat(Site.run(2, "export", "net", "north", "student", "-")).contains("is not the name of a file");
+        assertThat(Site.run(2, "backup", "net", "north", "new/")).contains("is not the name of a file");
+    }
 }

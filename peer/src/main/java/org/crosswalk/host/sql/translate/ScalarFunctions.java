@@ -132,7 +132,10 @@ record ScalarFunctions(Program program) {
                 field.name(),
                 SqlType.INTEGER,
                 List.of(time),
-                x -> new Value.Int(time(x[0]).get(field)));
+                x -> new Value.Int(
+                        field.isDateBased() && x[0] instanceof Value.Text
+                                ? day(x[0]).get(field)
+                                : time(x[0]).get(field)));
     }
 
     /** Java takes quadratic time for letters such as ß and Σ. So a long text goes in pieces, if possible of whole words. */
@@ -257,6 +260,11 @@ record ScalarFunctions(Program program) {
 
     private static LocalDate date(Value value) {
         return ((Value.Date) Type.of(Kind.DATE).fit(value)).value();
+    }
+
+    /** The one that a text names, whatever its offset. */
+    private static LocalDate day(Value text) {
+        return ((Value.Date) new Cast(new Expression.Literal(text), Type.of(Kind.DATE)).evaluate(new Value[0])).value();
     }
 
     private static LocalDateTime time(Value value) {
