@@ -37,6 +37,7 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.core.tracing.Explainer;
 import org.crosswalk.core.tracing.PremiseSearch;
+import org.crosswalk.core.tracing.PresentReasons;
 import org.crosswalk.core.tracing.ReceiptSearch;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.api.Edit;
@@ -406,7 +407,11 @@ public final class PeerEngine implements Engine {
         core.holds.list(after, limit, holds);
         core.gate.list(after, limit, holds);
         core.delivery.refusals.list(after, limit, holds);
-        return holds.values().stream().limit(limit).toList();
+        PresentReasons reasons = new PresentReasons(core.traced());
+        return holds.entrySet().stream()
+                .limit(limit)
+                .map(hold -> reasons.of(hold.getKey(), hold.getValue()))
+                .toList();
     }
 
     @Override

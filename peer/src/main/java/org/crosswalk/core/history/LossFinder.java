@@ -43,6 +43,9 @@ public final class LossFinder implements StepObserver {
     private Set<Long> newSerials = new HashSet<>();
     private Set<Tau> freed = new HashSet<>();
 
+    /** Of those, the ones of which only what had come back was held. They have been listed. */
+    private Set<Tau> freedEchoes = new HashSet<>();
+
     /** The clock gives the time of day, or that of the latest stamp if that is later. */
     public LossFinder(HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock) {
         this.sources = sources;
@@ -90,6 +93,10 @@ public final class LossFinder implements StepObserver {
 
     @Override
     public void beforeHolding(Tau txn, boolean isHeld, Stream<Key> items, RelatedRows related) {
+        boolean freesEcho = !isHeld && !visibility.isHeld(txn) && !freed.contains(txn);
+        if (freesEcho) {
+            freedEchoes.add(txn);
+        }
         if (!isHeld) {
             freed.add(txn);
         } else if (freed.contains(txn)) {
@@ -108,14 +115,14 @@ public final class LossFinder implements StepObserver {
                         .map(event -> event.tau.txn())
                         .findFirst()
                         .or(() -> Optional.of(txn).filter(_ -> keepsLater(item, txn)))
-                        .ifPresent(from -> list(item, related, from, isHeld, cause, unseenIn(item))));
+                        .ifPresent(from -> list(item, related, from, isHeld || freesEcho, cause, unseenIn(item))));
     }
 
     /** The transactions that show there only since this step began. */
     private Set<Tau> unseenIn(Row item) {
         return item.events.stream()
-                .filter(event ->
-                        newSerials.contains(event.born) || (freed.contains(event.txn) && visibility.shows(event)))
+                .filter(event -> newSerials.contains(event.born)
+                        || (freed.contains(event.txn) && !freedEchoes.contains(event.txn) && visibility.shows(event)))
                 .map(event -> event.tau.txn())
                 .collect(Collectors.toSet());
     }
@@ -164,6 +171,7 @@ public final class LossFinder implements StepObserver {
         listings = listings.isEmpty() ? listings : new Listings();
         newSerials = newSerials.isEmpty() ? newSerials : new HashSet<>();
         freed = freed.isEmpty() ? freed : new HashSet<>();
+        freedEchoes = freedEchoes.isEmpty() ? freedEchoes : new HashSet<>();
         uncovered = List.of();
     }
 

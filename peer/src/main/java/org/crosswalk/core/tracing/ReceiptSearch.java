@@ -1,10 +1,12 @@
 package org.crosswalk.core.tracing;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
@@ -30,6 +32,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
     private final Iterator<Key> items;
     private final Iterator<Key> speakers;
     private final Set<String> originsOfDeleted = new TreeSet<>();
+    private final Set<Tau> births = new HashSet<>();
 
     private Receipt.State state = Receipt.State.SHOWN;
     private @Nullable Hold hold;
@@ -96,7 +99,13 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         removedRows += row.isRemoved() ? 1 : 0;
         acceptsDelete |= row.isAcceptedDelete();
         row.originsOfDeleted().forEach(originsOfDeleted::add);
-        row.keptBackBy().ifPresent(this::keptBackBy);
+        // While a later change of key is held, the row shows under the key that it came with.
+        if (!events.stream()
+                .allMatch(event ->
+                        event.body.is(Claim.MOVED) && !event.txn.equals(txn) && births.contains(event.body.birth()))) {
+            row.keptBackBy().ifPresent(this::keptBackBy);
+            events.forEach(event -> births.add(event.body.birth()));
+        }
         if (loss == null || !loss.isLossOf(traced.plan().name(txn))) {
             row.losses().stream().findFirst().ifPresent(found -> loss = found);
         }
@@ -111,7 +120,9 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         boolean shows = state == Receipt.State.SHOWN;
         return Optional.of(new Receipt(
                 shows && !isOwn && rows == 0 && !touched.hasCounts() ? Receipt.State.UNAFFECTED : state,
-                hold,
+                hold == null
+                        ? null
+                        : new PresentReasons(traced).of(Tau.parse(hold.cursor()).txn(), hold),
                 shows ? loss : null,
                 shows && !isOwn && rows > 0 && removedRows == rows,
                 List.copyOf(originsOfDeleted),

@@ -37,7 +37,7 @@ public record Traced(
     Tau stampOf(TransactionId id) {
         int origin = plan.peerNamed(id.origin());
         if (origin < 0) {
-            throw new TransactionId.UnknownOriginException(id);
+            throw new TransactionId.UnknownException(id.toString());
         }
         return Tau.stamp(id.clock(), origin);
     }

@@ -16,6 +16,7 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.MalformedException;
 import org.crosswalk.host.rocks.StoreException;
 import org.crosswalk.host.sql.QueryException;
+import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.value.ValueException;
 
@@ -73,7 +74,7 @@ final class ApiError extends RuntimeException {
             case ApiError error -> error;
             case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
             case ForbiddenException _ -> new ApiError(403, ForbiddenException.CODE, message);
-            case MalformedException _ -> malformed(message);
+            case MalformedException _, TransactionId.UnknownException _ -> malformed(message);
             case StreamConstraintsException limit -> tooLarge(limit.getOriginalMessage());
             case JsonProcessingException json -> malformed("the request is not valid JSON: " + describe(json));
             case CharConversionException _ -> malformed("the request is not valid JSON: " + message);

@@ -10,8 +10,6 @@ import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Premises;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.Rights;
-import org.crosswalk.model.value.Value;
-import org.jspecify.annotations.Nullable;
 
 /** How the explanation of a row looks in JSON. */
 final class Explanations {
@@ -35,12 +33,18 @@ final class Explanations {
         out.writeEndObject();
     }
 
-    /** As far as these rights allow. */
-    static void why(JsonGenerator out, Explanation all, List<Value> asked, @Nullable Rights rights) throws IOException {
+    static void why(JsonGenerator out, Explanation explanation) throws IOException {
         out.writeStartObject();
-        fields(out, rights == null ? all : Redaction.why(all, asked, rights.of(all.table())));
-        RightsInJson.hidden(out, "hidden", rights, all.table(), all.row());
-        RightsInJson.writable(out, rights, all.table(), all.row());
+        fields(out, explanation);
+        out.writeEndObject();
+    }
+
+    static void why(JsonGenerator out, RedactedWhy.Result found, Rights rights) throws IOException {
+        out.writeStartObject();
+        fields(out, found.hers());
+        RightsInJson.hidden(
+                out, "hidden", rights, found.whole().table(), found.whole().row());
+        RightsInJson.writable(out, rights, found.whole().table(), found.whole().row());
         out.writeEndObject();
     }
 
@@ -61,9 +65,7 @@ final class Explanations {
     private static void rows(JsonGenerator out, List<Explanation> rows) throws IOException {
         out.writeArrayFieldStart("rows");
         for (Explanation row : rows) {
-            out.writeStartObject();
-            fields(out, row);
-            out.writeEndObject();
+            why(out, row);
         }
         out.writeEndArray();
     }

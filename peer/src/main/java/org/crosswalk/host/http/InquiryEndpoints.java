@@ -43,8 +43,6 @@ record InquiryEndpoints(Network network, String peer, Searches searches) {
     }
 
     private TransactionId checked(String text) {
-        return TransactionId.parse(text)
-                .filter(id -> network.peers().containsKey(id.origin()))
-                .orElseThrow(() -> ApiError.malformed("'" + text + "' is not the id of a transaction of this network"));
+        return TransactionId.parse(text).orElseThrow(() -> new TransactionId.UnknownException(text));
     }
 }

@@ -18,7 +18,9 @@ import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
 
 /** Explains a row to a person. The values that compete today do not tell what the row has been, so it goes through its history. */
-final class RedactedWhy implements Search<Explanation> {
+final class RedactedWhy implements Search<RedactedWhy.Result> {
+    record Result(Explanation whole, Explanation hers) {}
+
     private final TableRights rights;
     private final List<Value> key;
     private final Explanation whole;
@@ -56,12 +58,12 @@ final class RedactedWhy implements Search<Explanation> {
     }
 
     @Override
-    public Explanation result() {
+    public Result result() {
         boolean hasOlderValues = whole.cells().stream()
                 .flatMap(cell -> cell.sources().stream())
                 .anyMatch(source -> clock(source.transaction()) < first.orElse(0));
         // Those are of a time at another peer or under another key, of which this history says nothing.
-        return Redaction.why(whole, key, rights, hasOlderValues ? Set.of() : always);
+        return new Result(whole, Redaction.why(whole, key, rights, hasOlderValues ? Set.of() : always));
     }
 
     private static long clock(String transaction) {

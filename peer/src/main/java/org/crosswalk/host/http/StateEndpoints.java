@@ -15,7 +15,6 @@ import org.crosswalk.host.driver.Keeper;
 import org.crosswalk.host.driver.UnavailableException;
 import org.crosswalk.host.json.AttachmentReport;
 import org.crosswalk.host.json.Json;
-import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
@@ -147,10 +146,13 @@ record StateEndpoints(Peer peer, Keeper keeper, Searches searches) {
         request.allowParameters("table", "key");
         Table table = request.readableTable(peer, request.requiredParameter("table"));
         List<Value> key = key(table, request.requiredParameter("key"));
-        CompletableFuture<Explanation> found = request.rights() instanceof Rights rights
-                ? searches.run(request, engine -> new RedactedWhy(engine, rights.of(table), key))
-                : Readiness.instance(keeper).read(engine -> engine.why(table, key));
-        return found.thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
+        if (request.rights() instanceof Rights rights) {
+            return searches.run(request, engine -> new RedactedWhy(engine, rights.of(table), key))
+                    .thenApply(found -> Reply.json(200, out -> Explanations.why(out, found, rights)));
+        }
+        return Readiness.instance(keeper)
+                .read(engine -> engine.why(table, key))
+                .thenApply(explanation -> Reply.json(200, out -> Explanations.why(out, explanation)));
     }
 
     CompletableFuture<Reply> conflicts(Request request) throws IOException {

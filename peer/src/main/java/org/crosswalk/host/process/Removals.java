@@ -81,13 +81,16 @@ public final class Removals {
         return removals;
     }
 
+    public static boolean canBeKept(DefinitionChange change) {
+        return narrowings(change).isEmpty();
+    }
+
     /** Fails with a message for the user unless all that has come stays. */
     public static void requireNone(DefinitionChange change) {
-        boolean canKeep = narrowings(change).isEmpty();
         refuse(
                 of(change),
                 "To go ahead all the same, run 'crosswalk apply --drop-rows'"
-                        + (canKeep ? ", or --keep-rows to leave them where they are" : ""));
+                        + (canBeKept(change) ? ", or --keep-rows to leave them where they are" : ""));
     }
 
     /** Fails with a message for the user unless all that has come can be kept. */

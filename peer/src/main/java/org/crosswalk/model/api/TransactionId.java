@@ -4,12 +4,12 @@ import java.util.Optional;
 
 /** The id by which clients know a transaction, such as {@code north:42}. */
 public record TransactionId(String origin, long clock) {
-    /** The peer that was asked has never heard of the origin. */
-    public static final class UnknownOriginException extends RuntimeException {
+    /** A text has another form, or the peer that was asked has never heard of its origin. */
+    public static final class UnknownException extends IllegalArgumentException {
         private static final long serialVersionUID = 1;
 
-        public UnknownOriginException(TransactionId id) {
-            super(id.toString());
+        public UnknownException(String text) {
+            super("'" + text + "' is not the id of a transaction of this network");
         }
     }
 

@@ -34,6 +34,9 @@ record ChangePreview(Path folder, DefinitionChange change, boolean keepsRows, bo
                     "These lose every row that was entered at them, at all peers",
                     change.peers().removed());
             print("These take back rows or entered values, and need --drop-rows", Removals.of(change));
+            print(
+                    "With --keep-rows instead, what has come so stays",
+                    Removals.canBeKept(change) ? Removals.departures(change) : List.<String>of());
             print(LossCount.of(folder, change));
         }
         print(

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.crosswalk.host.process.Applied;
 import org.crosswalk.host.process.Logs;
 import org.crosswalk.host.process.Salvage;
+import org.crosswalk.host.process.Starter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,14 +26,19 @@ final class SalvageCommand implements Callable<Integer> {
     @Parameters(index = "2", paramLabel = "FOLDER", description = "The folder to make.")
     private Path folder;
 
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The peer's own data folder.")
+    @Option(
+            names = "--data",
+            required = true,
+            paramLabel = "DIR",
+            description = "The peer's own data folder, or the one that 'up' is given.")
     private Path data;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Logs.start();
         Applied applied = new Applied(peer.network.folder);
-        Salvage.Outcome outcome = Salvage.run(applied, applied.inForce(peer.network::read), peer.name(), data, folder);
+        Salvage.Outcome outcome = Salvage.run(
+                applied, applied.inForce(peer.network::read), peer.name(), Starter.dataOf(peer.name(), data), folder);
         outcome.rows()
                 .forEach((table, rows) -> spec.commandLine()
                         .getOut()

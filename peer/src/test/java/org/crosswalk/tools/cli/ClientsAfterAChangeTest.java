@@ -89,6 +89,7 @@ class ClientsAfterAChangeTest {
                 site.net().resolve("peers/pad"),
                 site.net().resolve("mappings/north_students_pad.map"),
                 site.net().resolve("mappings/pad_students_north.map"));
+        assertThat(Site.run(0, "apply", site.net(), "--preview")).contains("--keep-rows");
         Site.run(0, "apply", site.net(), "--keep-rows");
         site.settle();
 

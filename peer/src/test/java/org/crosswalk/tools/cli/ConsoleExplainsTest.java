@@ -118,9 +118,11 @@ class ConsoleExplainsTest extends WithOwnNetwork {
 
     @Test
     void aHoldGivesItsPresentReason() {
-        registry.commit("north", "INSERT INTO exam VALUES (2, 11)");
+        String first = registry.commit("north", "INSERT INTO exam VALUES (2, 11)");
         registry.commit("north", "UPDATE exam SET grade = 12 WHERE id = 2");
 
-        assertThat(registry.ok("held", "south")).contains("grade = 12");
+        assertThat(registry.ok("held", "south"))
+                .contains("grade = 12", "in this row is " + first)
+                .doesNotContain("grade = 11");
     }
 }

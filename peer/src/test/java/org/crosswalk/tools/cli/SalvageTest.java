@@ -58,6 +58,15 @@ class SalvageTest {
     }
 
     @Test
+    void theFolderOfUpWillDo() throws Exception {
+        site.settle();
+        site.kill("south");
+
+        assertThat(run(0, "salvage", site.net(), "south", folder.resolve("out"), "--data", site.data()))
+                .contains("0 rows of exam");
+    }
+
+    @Test
     void whatAHeldTransactionHasOnlySeenIsNot() throws Exception {
         network.mapping(
                 "exams",

@@ -1,0 +1,36 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Receipts and history of rows whose origin changes their keys. */
+class ChangedKeysTest extends WithOwnNetwork {
+    @BeforeEach
+    void connect() throws Exception {
+        campus("north", "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER);");
+        campus("south", "CREATE TABLE exam (id INTEGER PRIMARY KEY CHECK (id < 10), grade INTEGER);");
+        start("mapping exams: north.exam(id: i, grade: g) -> south.exam(id: i, grade: g).");
+    }
+
+    @Test
+    void anInsertHasArrivedThoughItsNewKeyIsHeld() {
+        String entered = registry.commit("north", "INSERT INTO exam VALUES (1, 7)");
+        registry.commit("north", "UPDATE exam SET id = 11");
+
+        assertThat(registry.run("arrived", entered).out()).contains("It has arrived");
+    }
+
+    @Test
+    @ExpectedToFail("only an insert is followed to an earlier key, and a swap is listed as two updates")
+    void historyFollowsRowsThatSwapTheirKeys() {
+        String entered = registry.commit("north", "INSERT INTO exam VALUES (1, 7)");
+        registry.commit("north", "INSERT INTO exam VALUES (2, 8)");
+        registry.commit("north", """
+                BEGIN; UPDATE exam SET id = 3 WHERE id = 1; UPDATE exam SET id = 1 WHERE id = 2; UPDATE exam SET id = 2 WHERE id = 3; COMMIT""");
+
+        assertThat(registry.ok("history", "north", "exam", "id=2")).contains(entered);
+    }
+}
