@@ -12,3 +12,10 @@
 | A commit that has waited beats a later edit | It is stamped when the peer gets it | `AttachedTransactionsTest.aCommitThatHasWaitedLosesToALaterOne` |
 | A clash takes a thousandth of a large first copy out of PostgreSQL until it is mended | Those rows share a transaction | `AttachmentTest.aClashTakesNoOtherRowOfALargeFirstCopyAway` |
 | A very large commit shows in parts at its own peer, and at others if that loses its disk meanwhile | Its parts are transactions, and the log does not say so | `MergedEditsTest` |
+
+`RandomAdministrationTest` has found two more, which have no test of their own yet. Each was seen once, and its cause is not confirmed.
+
+| seed | how it shows | likely cause |
+|---|---|---|
+| 307 | After a restore, the slot is lost. An edit that was made meanwhile is taken back, and listed as orphaned | A transaction that the restore had forgotten still counts as forgotten |
+| 306 | A backup has an unsent insert, and a reload with other ids follows. After the restore that insert and the reload both stay held | The peer never had the row under that id |
