@@ -10,12 +10,22 @@ import java.util.TreeMap;
 import org.crosswalk.lab.scenario.Scenario;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PropertiesTest {
     private static final int SEEDS = 30;
 
     static List<Path> networks() throws IOException {
         return Scenario.filesIn(Path.of("networks"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"named", "ring-of-ids"})
+    @ExpectedToFail(
+            "a student who was hidden and entered again at another campus outlives her delete, or misses a later name")
+    void soTheyDoWhereExamsOnlyNameTheirStudents(String network) throws IOException {
+        clientsReadWhatThePromisesSay(Path.of("open-networks", network + ".scenario"));
     }
 
     @ParameterizedTest

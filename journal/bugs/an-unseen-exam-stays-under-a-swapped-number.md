@@ -1,0 +1,11 @@
+# An unseen exam stays under a swapped number
+
+**Found by** `one-database`.
+
+**How it showed.** A campus that refers to students by number has an exam that their home does not get and send back. Home gives the number to another student, and the exam is then that one's.
+
+**Cause.** An arriving rename does not cascade, and the foreign key holds again as soon as anybody has the number.
+
+**Fix.** None yet.
+
+**Test.** `scenarios/4-swapped-numbers-take-along-an-exam-that-their-home-cannot-see.scenario`, a known gap
