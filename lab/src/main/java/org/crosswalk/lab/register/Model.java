@@ -106,9 +106,13 @@ final class Model {
                                 && others.stream()
                                         .allMatch(author -> consortium.shape(author).refersById
                                                 || (seesAllExams
-                                                        && consortium
-                                                                .links()
-                                                                .contains(new Consortium.Link(peer, author))));
+                                                        && (consortium.shape(peer).refersById
+                                                                ? consortium
+                                                                        .links()
+                                                                        .contains(new Consortium.Link(peer, author))
+                                                                : consortium
+                                                                        .reach(peer, null)
+                                                                        .contains(author))));
             case ENROL ->
                 consortium.policy() == Consortium.Policy.VISITS
                         && peer.equals(consortium.home())

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.lab.scenario.Scenario;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PropertiesTest {
@@ -20,12 +20,17 @@ class PropertiesTest {
         return Scenario.filesIn(Path.of("networks"));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"named", "ring-of-ids"})
+    @Test
     @ExpectedToFail(
             "a student who was hidden and entered again at another campus outlives her delete, or misses a later name")
-    void soTheyDoWhereExamsOnlyNameTheirStudents(String network) throws IOException {
-        clientsReadWhatThePromisesSay(Path.of("open-networks", network + ".scenario"));
+    void thePromisesHoldWhereExamsOnlyNameTheirStudents() throws IOException {
+        clientsReadWhatThePromisesSay(Path.of("open-networks", "named.scenario"));
+    }
+
+    @Test
+    @ExpectedToFail("a student who was hidden and entered again at another campus outlives her delete")
+    void thePromisesHoldOnARingOfCampusesWithIds() throws IOException {
+        clientsReadWhatThePromisesSay(Path.of("open-networks", "ring-of-ids.scenario"));
     }
 
     @ParameterizedTest

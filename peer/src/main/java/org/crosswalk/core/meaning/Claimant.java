@@ -224,7 +224,12 @@ final class Claimant {
     }
 
     private void passErasure(Spot from, Address to, int column) {
-        for (Image.Piece part : derivation.row(from.atom()).parts()) {
+        Image row = derivation.row(from.atom());
+        // An own row under a corrected key is edited where it is stored.
+        for (Image.Piece part :
+                row.own() instanceof Image.Piece own && !row.parts().contains(own)
+                        ? State.plus(row.parts(), own)
+                        : row.parts()) {
             for (Erasure erasure :
                     speaker.tables.world.state(derivation.row(from.atom()).rel(), part.key()).passing) {
                 if (erasure.stamp().equals(speaker.txn)

@@ -154,9 +154,10 @@ final class Destination {
                                 || !choosesAnew(derivation.read(spot).getFirst(), reference));
     }
 
-    private static boolean choosesAnew(Cell cell, Target.Formula reference) {
+    /** A cascade must still get past a relay with ids, since the row's author may refer by names. */
+    private boolean choosesAnew(Cell cell, Target.Formula reference) {
         return !cell.isInsert()
-                && cell.verb() != Cell.Verb.CASCADE
+                && (cell.verb() != Cell.Verb.CASCADE || witness.claim().birth().origin() != target.peer)
                 && !cell.route().visited(reference.place(), false);
     }
 

@@ -45,7 +45,18 @@ final class Succession {
     private boolean isSameRow(Life ghost, Life life) {
         boolean haveMet = (ghost.left.isAfter(life.since) && ghost.since.isBefore(life.left))
                 || (ghost.left.equals(life.since) && rel.naming != null);
-        return !ghost.isDeleted && (ghost.births.has(life.birth) || (haveMet && !ghost.isDead));
+        return !ghost.isDeleted && (ghost.births.has(life.birth) || (haveMet && !ghost.isDead && !hasMovedOn(ghost)));
+    }
+
+    /** Its edits are then its heir's. */
+    private boolean hasMovedOn(Life ghost) {
+        return ghost.isEdited()
+                && world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+                        .flatMap(key -> world.state(rel, key).lives(rel).stream())
+                        .toList()
+                        .stream()
+                        .anyMatch(heir ->
+                                heir.birth.equals(ghost.birth) && heir.isMoved() && heir.since.equals(ghost.left));
     }
 
     /** What mappings have said since of a row that was deleted here counts in the row that has its name now. */
