@@ -18,6 +18,8 @@ Three things failed on the way:
 - Passing on every corrected key, also a parent's corrected name, made one seed of `simulate` send 2.6 MB instead of 157 kB. Only a key that was corrected in the row itself is passed on.
 - Silencing a ghost that has an heir lost corrections wherever the heir had no match. It now only leaves out what the heir has cleared.
 
+One scenario, `4-a-corrected-title-stays-when-its-exam-is-taken-by-another-course`, had relied on a new id bringing a hidden course back. It now asserts that the course stays hidden, and brings it back by an undo.
+
 ## The judges
 
 None of the older judges renamed anything. `lab.register` has three that do, on five shapes of campus: one plain database, tracers, and twins.

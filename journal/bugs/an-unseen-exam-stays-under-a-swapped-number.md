@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `scenarios/4-swapped-numbers-take-along-an-exam-that-their-home-cannot-see.scenario`, a known gap
+**Test.** `scenarios/4-swapped-numbers-take-along-an-exam-that-their-home-cannot-see.scenario` and, for a one-way ring that has a relay with ids, `lab/histories/a-code-passes-on-round-a-ring-with-ids.history`. Both are known gaps

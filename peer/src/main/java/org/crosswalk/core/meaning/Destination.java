@@ -148,10 +148,15 @@ final class Destination {
 
     /** An invented id follows its row's renames. So only a new reference gives a child another key there. */
     boolean isOnlyRenamed(Target.Formula reference) {
-        return rule.isInvented(reference.term())
+        return (rule.isInvented(reference.term()) || isCascadeOfACopiedId(reference))
                 && reference.reads().stream()
                         .allMatch(spot -> spot.atom() != target.anchor
                                 || !choosesAnew(derivation.read(spot).getFirst(), reference));
+    }
+
+    private boolean isCascadeOfACopiedId(Target.Formula reference) {
+        return derivation.read(reference.reads().getFirst()).getFirst().verb() == Cell.Verb.CASCADE
+                && derivation.read(reference.reads().getFirst()).getFirst().value() instanceof Value.Placeholder;
     }
 
     /** A cascade must still get past a relay with ids, since the row's author may refer by names. */
