@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands, in a folder whose schema is not the one that the peer runs. */
 class OutdatedFolderTest extends WithOwnNetwork {
@@ -35,6 +36,16 @@ class OutdatedFolderTest extends WithOwnNetwork {
         } finally {
             site.down();
         }
+    }
+
+    @Test
+    @ExpectedToFail("the names of tables and columns, and their rules, are still the folder's")
+    void aColumnThatTheFolderLacksCanBeWritten() throws Exception {
+        Files.writeString(
+                registry.folder.resolve("peers/north/schema.sql"),
+                "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2));");
+
+        registry.ok("sql", "north", "UPDATE exam SET room = 'Aula'");
     }
 
     @Test
