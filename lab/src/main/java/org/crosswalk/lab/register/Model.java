@@ -106,13 +106,9 @@ final class Model {
                                 && others.stream()
                                         .allMatch(author -> consortium.shape(author).refersById
                                                 || (seesAllExams
-                                                        && (consortium.shape(peer).refersById
-                                                                ? consortium
-                                                                        .links()
-                                                                        .contains(new Consortium.Link(peer, author))
-                                                                : consortium
-                                                                        .reach(peer, null)
-                                                                        .contains(author))));
+                                                        && consortium
+                                                                .reach(peer, null)
+                                                                .contains(author)));
             case ENROL ->
                 consortium.policy() == Consortium.Policy.VISITS
                         && peer.equals(consortium.home())
