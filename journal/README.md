@@ -94,6 +94,18 @@ Begin with [third-core](third-core.md).
 | [third-old-logs](third-old-logs.md) | old placeholders and edits after an upgrade |
 | [third-migrations](third-migrations.md) | from format 10 on, stores are migrated in place |
 
+### Corrections, and other causes of many bugs
+
+| page | about |
+|---|---|
+| [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
+| [removals](removals.md) | when a NULL, an undo or a delete has arrived |
+| [verdicts-on-laptops](verdicts-on-laptops.md) | judging a limited laptop's edit once |
+| [log-markers](log-markers.md), [copies-made-again](copies-made-again.md), [changes-that-take-nothing](changes-that-take-nothing.md) | the log's framing, its copies, and what `apply` may take |
+| [postgres-rows-not-keys](postgres-rows-not-keys.md) | following rows between PostgreSQL and its peer |
+| [work-in-bytes](work-in-bytes.md) | bounding the heap by what is read |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | what format 12 is built on, and what its fixes cost |
+
 ## Around the core
 
 These decisions stand, though the older pages took their figures with an earlier core.
