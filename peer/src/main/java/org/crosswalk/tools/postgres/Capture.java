@@ -25,6 +25,11 @@ final class Capture implements Lane {
               JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
             WHERE contype = 'p' AND conrelid IN (SELECT prrelid FROM pg_publication_rel)""";
 
+    /** The tables whose keys may have been rewritten since the last start, and those that refer to them. */
+    private static final String REKEYED = "WITH k AS (" + KEY_VERSIONS + "), " + """
+            altered AS (SELECT conrelid FROM k, crosswalk.state WHERE (version = ANY (key_versions)) IS NOT TRUE)
+            TABLE altered UNION SELECT conrelid FROM pg_constraint WHERE confrelid IN (TABLE altered)""";
+
     private final Session session;
     private final Session marker;
     private final Installation installation;
@@ -82,8 +87,7 @@ final class Capture implements Lane {
      * together with the comparison. It says nothing of what is done to partitions or by ALTER COLUMN, so those keys may be other rows' by now.
      */
     private void takeWhileItFits(String mark) throws SQLException {
-        List<String> rekeyed = session.texts("SELECT conrelid FROM (" + KEY_VERSIONS
-                + ") k, crosswalk.state WHERE (version = ANY (key_versions)) IS NOT TRUE");
+        List<String> rekeyed = session.texts(REKEYED);
         try {
             while (slot.next(mark) instanceof Slot.Commit commit
                     && commit.writes().stream()

@@ -42,6 +42,12 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             SELECT CASE WHEN current_setting('server_version_num')::int < 140000 THEN 'attach needs PostgreSQL 14 or later'
               WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical in postgresql.conf, and restart PostgreSQL' END""";
 
+    /** None if any has a row filter or a list of columns. Those are read through JSON, since PostgreSQL 14 has no columns for them. */
+    private static final String PUBLISHED = """
+            SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables JOIN pg_publication p USING (pubname)
+            WHERE pubname = 'crosswalk' AND NOT EXISTS (SELECT FROM pg_publication_rel r
+              WHERE prpubid = p.oid AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL)""";
+
     /** Makes what is missing, all or nothing, and keeps any other {@code attach} out while the session lasts. */
     static Installation open(Session session, Peer peer, List<Mapping> mappings, String schemaText, int mostRows)
             throws SQLException {
@@ -63,10 +69,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         }
         Set<String> names = tables.values().stream().map(SharedTable::name).collect(Collectors.toSet());
         // It would wait for any VACUUM or CREATE INDEX.
-        if (!names.equals(
-                Set.copyOf(
-                        session.texts(
-                                "SELECT format('%I.%I', schemaname, tablename) FROM pg_publication_tables WHERE pubname = 'crosswalk'")))) {
+        if (!names.equals(Set.copyOf(session.texts(PUBLISHED)))) {
             session.run("ALTER PUBLICATION crosswalk SET TABLE " + String.join(", ", names));
         }
         if (session.texts(

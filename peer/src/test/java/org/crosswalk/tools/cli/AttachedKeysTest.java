@@ -323,6 +323,43 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
+    void anUpdateOfAChildAfterARewriteOfKeysStaysWithItsParent() throws Exception {
+        north(student("S1", "Ann") + student("S2", "Bob") + "UPDATE exam SET term = student");
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM exam", "2");
+        sql("south", "ALTER TABLE exam ADD room text");
+        attach("south");
+        awaitRows("south", "UPDATE exam SET room = 'of ' || name RETURNING 1", "1", "1");
+        stopAttach("north");
+
+        north("""
+                ALTER TABLE exam DROP CONSTRAINT exam_student_fkey, ALTER student TYPE integer USING student + 1;
+                ALTER TABLE student ALTER id TYPE integer USING id + 1;
+                ALTER TABLE exam ADD FOREIGN KEY (student) REFERENCES student""");
+        north("UPDATE exam SET name = 'Law' WHERE term = 1");
+        attach("north");
+        north("INSERT INTO guest (number) VALUES ('last')");
+
+        awaitRows("south", GUESTS, "last|||");
+        awaitRows("south", "SELECT name, room FROM exam ORDER BY term", "Law|of Ann", "Bob|of Bob");
+        awaitRows("south", EXAMS, "S1|Ann|1|Law", "S2|Bob|2|Bob");
+    }
+
+    @Test
+    void aRowFilterIsTakenOffThePublication() throws Exception {
+        north("INSERT INTO guest (number) VALUES ('S1'), ('S2')");
+        attach("north");
+        stopAttach("north");
+        north("ALTER PUBLICATION crosswalk DROP TABLE guest");
+        north("ALTER PUBLICATION crosswalk ADD TABLE guest WHERE (number <> 'S1')");
+        attach("north");
+
+        north("UPDATE guest SET name = 'Ann'");
+
+        awaitAtBoth(GUESTS, "S1|Ann||", "S2|Ann||");
+    }
+
+    @Test
     void aNewStudentUnderAFormerNumberGetsNoUnsharedColumns() throws Exception {
         north("ALTER TABLE student ADD account text");
         attach("north");
