@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import org.crosswalk.core.meaning.Life;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
