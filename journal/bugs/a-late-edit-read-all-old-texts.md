@@ -9,3 +9,5 @@
 **Fix.** Archived events and sayings have a digest in place of a long text, which is read when somebody asks for it. A migration does that for old archives. See [work in bytes](../work-in-bytes.md).
 
 **Test.** `SmallHeapTest.aLateEditMeetsALongPast`, with the text mapped and not.
+
+The first cure passed the script with the default heap, and failed with a small one. Each past state had kept its merged row, and history had listed every later change with its values. Both now keep only what stands for a text.

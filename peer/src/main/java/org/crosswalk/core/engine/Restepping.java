@@ -59,9 +59,12 @@ final class Restepping {
         }
     }
 
-    /** Returns whether it has done a page. */
+    /** Returns whether it has done a page. It waits for a campus that is still to be upgraded, or others would list its waves as held. */
     boolean work() {
-        if (table == DONE || !core.jobs.isEmpty() || !Submissions.hasRoom(core)) {
+        if (table == DONE
+                || !core.jobs.isEmpty()
+                || !Submissions.hasRoom(core)
+                || !core.delivery.reachesAllCampuses()) {
             return false;
         }
         List<Key> page = page(core.plan.rels.get(table), lastDone);

@@ -163,9 +163,14 @@ public final class Chronicle {
                 sources.plan().name(change.transaction()),
                 Instant.ofEpochMilli(change.at().wallMs()),
                 signature(change.at()),
-                new Step.Change(table, difference.row().key(), change.before()),
-                new Step.Change(table, difference.row().key(), change.after()),
+                new Step.Change(table, difference.row().key(), read(change.before())),
+                new Step.Change(table, difference.row().key(), read(change.after())),
                 movedFrom,
                 cursor(difference));
+    }
+
+    /** Other threads cannot read its stored texts. */
+    private static @Nullable List<Value> read(@Nullable List<Value> row) {
+        return row == null ? null : List.copyOf(row);
     }
 }

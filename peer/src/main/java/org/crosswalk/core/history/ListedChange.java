@@ -35,7 +35,7 @@ record ListedChange(
     List<Value> appliedTo(@Nullable List<Value> row) {
         if (!isChange()) {
             return row;
-        } else if (before == null || after == null || row == null) {
+        } else if (before == null || after == null || row == null || row.equals(before)) {
             return after;
         }
         List<Value> result = new ArrayList<>(row);
@@ -79,12 +79,13 @@ record ListedChange(
     }
 
     private static @Nullable List<Value> fit(@Nullable List<Value> row, Table table) {
-        return table.widen(row) instanceof List<Value> wide
+        List<Value> fitted = table.widen(row) instanceof List<Value> wide
                 ? Streams.zip(
                                 table.columns().stream(),
                                 wide.stream(),
                                 (column, value) -> column.type().fitOrKeep(value))
                         .toList()
                 : null;
+        return Objects.equals(fitted, row) ? row : fitted;
     }
 }

@@ -2,6 +2,8 @@ package org.crosswalk.core.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.store.StoredText;
+import org.crosswalk.model.value.Content;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +107,15 @@ final class PastRows {
         @Nullable
         List<Value> row(Rel rel, List<Value> key) {
             Image image = tables.row(rel, key);
-            return image != null && image.at(rel.key).equals(key) ? List.of(image.values()) : null;
+            if (image == null || !image.at(rel.key).equals(key)) {
+                return null;
+            }
+            // A row's whole history may be listed, so its stored texts stay out of the heap.
+            List<Content> contents = new ArrayList<>(rel.width);
+            for (int c = 0; c < rel.width; c++) {
+                contents.add(image.winner(c).content() instanceof StoredText text ? text : image.values()[c]);
+            }
+            return Lists.transform(contents, Content::read);
         }
 
         /** The key of the row that an item showed, or null. Of the items that merge into one row, the first shows it. */

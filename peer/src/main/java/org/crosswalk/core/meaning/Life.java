@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +49,10 @@ public final class Life {
     /** Its merge, kept for when no other life joins it. */
     @Nullable
     Image alone;
+
+    /** In its place if that has a long text of the past, which must not stay in the heap. */
+    @Nullable
+    WeakReference<Image> weaklyAlone;
     /** That merge is the whole row: it has not moved, and has no placeholder to resolve. */
     boolean isFinal;
 

@@ -1,8 +1,10 @@
 package org.crosswalk.core.meaning;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.crosswalk.core.store.StoredText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -13,14 +15,24 @@ final class Merge {
     private Merge() {}
 
     static Image of(Rel rel, List<Value> key, Life life) {
-        if (life.alone == null) {
-            life.alone = of(rel, List.of(new Image.Piece(key, life)), 1);
-            life.isFinal = !life.isMoved();
-            for (Value value : life.alone.values()) {
-                life.isFinal &= !Unknown.canBeBound(value);
-            }
+        if (life.alone != null) {
+            return life.alone;
+        } else if (life.weaklyAlone != null && life.weaklyAlone.get() instanceof Image known) {
+            return known;
         }
-        return life.alone;
+        Image image = of(rel, List.of(new Image.Piece(key, life)), 1);
+        boolean hasStoredText = false;
+        life.isFinal = !life.isMoved();
+        for (int c = 0; c < rel.width; c++) {
+            life.isFinal &= !Unknown.canBeBound(image.values()[c]);
+            hasStoredText |= image.winner(c).content() instanceof StoredText;
+        }
+        if (hasStoredText) {
+            life.weaklyAlone = new WeakReference<>(image);
+        } else {
+            life.alone = image;
+        }
+        return image;
     }
 
     static boolean isFinal(Rel rel, List<Value> key, Life life) {

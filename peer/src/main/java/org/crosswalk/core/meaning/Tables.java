@@ -96,7 +96,7 @@ public final class Tables {
         if (spellings.size() == 1) {
             Life only = (isReadersOwn ? world.sibling(rel, key) : world.state(rel, key)).live(rel);
             if (only != null && Merge.isFinal(rel, key, only)) {
-                return only.alone;
+                return Merge.of(rel, key, only);
             } else if (only == null || !only.isMoved()) {
                 return only == null ? null : resolved(Merge.of(rel, key, only));
             }
