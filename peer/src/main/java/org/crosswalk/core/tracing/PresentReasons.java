@@ -14,6 +14,11 @@ import org.crosswalk.model.value.Value;
 /** A hold is stored with the fault that it was first held for. This tells it as things stand when somebody asks. */
 public record PresentReasons(Traced traced) {
     public Hold of(Tau txn, Hold hold) {
+        // A fill is held in the hidden table of bindings.
+        String table = hold.table().name();
+        if (traced.plan().tables.stream().noneMatch(rel -> table.equals(rel.table.name()))) {
+            return hold;
+        }
         return switch (hold.reason()) {
             case "check", "type", "not_null" -> withLatestValues(hold);
             case "row_held" -> hold.key().isEmpty() ? hold : withItsLeader(txn, hold);
