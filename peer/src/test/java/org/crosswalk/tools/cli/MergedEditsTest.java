@@ -91,9 +91,8 @@ class MergedEditsTest extends WithRegistry {
     void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead() throws IOException {
         registry.commit("south", "INSERT INTO exam VALUES (1, 5, 'A'), (2, 5, 'A')");
         String read = client("north").lastEventId().replaceFirst(".*-", "");
-        registry.commit(
-                "south",
-                "DELETE FROM exam WHERE id = 1; INSERT INTO exam VALUES (1, 5, 'A'); UPDATE exam SET grade = 6 WHERE id = 2");
+        registry.commit("south", "DELETE FROM exam WHERE id = 1");
+        registry.commit("south", "INSERT INTO exam VALUES (1, 5, 'A'); UPDATE exam SET grade = 6 WHERE id = 2");
         String delete =
                 "{'keys_as_of': %s, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %2$d}, 'row': {}}, {'op': 'delete', 'table': 'exam', 'key': {'id': %2$d}}]}";
 
