@@ -3,13 +3,13 @@ package org.crosswalk.core.storage;
 /** The numbers of the released formats of data folders, backups and frames. */
 public final class Format {
     /** What this release writes. It talks to no peer that writes another. */
-    public static final int CURRENT = 12;
+    public static final int CURRENT = 13;
 
     /** How many changes of records there have been since {@link #EARLIEST_IN_PLACE}. A new store needs none of them. */
     public static final int MIGRATIONS = 2;
 
     /** The same edits may give other rows since this format, so those of an earlier store are derived again, in place. */
-    public static final int LAST_CHANGE_OF_MEANING = 12;
+    public static final int LAST_CHANGE_OF_MEANING = 13;
 
     /** A store of this format or a later one is migrated in place, and its peer goes on where it stopped. */
     public static final int EARLIEST_IN_PLACE = 10;

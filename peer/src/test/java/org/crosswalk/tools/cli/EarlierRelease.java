@@ -16,7 +16,8 @@ enum EarlierRelease {
     FORMAT_8("6bd11ff6"),
     FORMAT_9("0487a0ad"),
     FORMAT_10("9e88edc5"),
-    FORMAT_11("5f680421");
+    FORMAT_11("5f680421"),
+    FORMAT_12("add9c172");
 
     private final String commit;
 

@@ -6,6 +6,7 @@ import static org.crosswalk.tools.cli.Site.run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.process.TestNetwork;
@@ -118,7 +119,28 @@ class SalvageTest {
     }
 
     @Test
-    void aFolderThatWasRecoveringGivesWhatWasEnteredThereAndWhatItsBackupHad() throws Exception {
+    void aFolderThatWasRecoveringGivesWhatWasEnteredThere() throws Exception {
+        loseTheDiskWhileANeighbourIsDown();
+        beginToRecover();
+
+        assertThat(salvage()).contains("was recovering");
+        assertThat(folder.resolve("out/exam.csv")).content().contains("4711,,8");
+        assertThat(folder.resolve("out/held/edits.csv")).content().containsPattern("4712.*grade,9");
+    }
+
+    @Test
+    void andAlsoWhatItsBackupHad() throws Exception {
+        loseTheDiskWhileANeighbourIsDown();
+        run(0, "restore", folder.resolve("south.zip"), "--data", site.data());
+        beginToRecover();
+
+        assertThat(salvage()).contains("was recovering");
+        assertThat(folder.resolve("out/exam.csv")).content().contains("4711,,8");
+        assertThat(folder.resolve("out/exam.csv")).content().containsPattern("4712,.+,9");
+        assertThat(folder.resolve("out/course.csv")).content().contains("L101");
+    }
+
+    private void loseTheDiskWhileANeighbourIsDown() throws Exception {
         run(0, "sql", site.net(), "north", "INSERT INTO course VALUES (1, 'L101')");
         site.settle();
         run(0, "sql", site.net(), "south", "INSERT INTO exam (id, grade) VALUES (4711, 8)");
@@ -132,15 +154,13 @@ class SalvageTest {
         site.kill("west");
         site.kill("south");
         PrivateFiles.deleteAll(site.data().resolve("south"));
-        run(0, "restore", folder.resolve("south.zip"), "--data", site.data());
+    }
+
+    private void beginToRecover() throws Exception {
         site.up("south");
         TestNetwork.await(
-                "south recovers", () -> site.client("south").status().state().equals("recovering"));
-
-        assertThat(salvage()).contains("was recovering");
-        assertThat(folder.resolve("out/exam.csv")).content().contains("4711,,8");
-        assertThat(folder.resolve("out/exam.csv")).content().containsPattern("4712,.+,9");
-        assertThat(folder.resolve("out/course.csv")).content().contains("L101");
+                "south has its log from north",
+                () -> site.client("south").status().waitingFor().equals(List.of("west")));
     }
 
     @Test
