@@ -1,11 +1,13 @@
-# A step did not name an insert whose row it showed (not reproduced)
+# A step did not name an insert whose row it showed
 
 **Found by** the audit of grading week on 12 real peers, with `--mishaps 6 --seed 105`, under format 11.
 
-**How it showed.** A campus that had been frozen showed a student's enrolment, her exams and a regrade in one step. The step named all of those transactions but the insert of the regraded exam. Every row was right.
+**How it showed.** A campus that had been frozen showed a student's enrolment, her exams and a regrade in one step. The step named all of those transactions but the insert of one exam. Every row was right.
 
-**Cause.** Not known. The audit is right to object: the enrolment was older than the insert, and the step shows the insert's other columns. A transaction that comes in another's wave is named only if all its parts show in that step, which is the likeliest place.
+**Cause.** The record has that exam answered 44 ms after the sheet that enrols her. A sheet's speakers run a turn after its commit, so the exam passed it, and went on as part of the sheet's wave. A step named such a transaction only if it had been unsealed when its row came. Two campuses on the way did name it. The frozen one read the seal first. The regrade had no part in it.
 
-**Tried.** 280 such weeks in virtual time under format 11, and 200 under format 12, did not show it.
+**Fix.** Format 12 names it whether or not it was sealed, and lets no commit pass a sheet's first slice.
 
-The audit of 300 peers with campuses offline and a hub killed had a like finding under format 11, and four deliveries that were neither shown nor listed. Nine such weeks of 40 engines and four of 120, with 176,000 deliveries, now had no finding.
+**Test.** `2-a-step-names-an-exam-that-came-with-an-earlier-enrolment` has the same finding under format 11, and passes under format 12. The real run cannot be repeated, since a seed does not fix its timing.
+
+**Why 480 weeks in virtual time missed it.** They wait for each answer before they send the next transaction.
