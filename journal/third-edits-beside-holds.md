@@ -17,7 +17,7 @@ Format 11 fails 33 of 300 runs. With the rules below, none of 2,700 fails, and n
 | a held title or code, after any other edit of the course | Counted claims never followed a hold | One who edits such a row does. One who only adds an exam does not |
 
 The judge has two allowances. An exam that only a held delete or move keeps in a course misses that course's later edits, which do nothing to it in the order of stamps.
-And a course can show a value of a held transaction that sent nothing of it. That is against promise 2, and stays open. Hiding it needs an index entry for each counted claim, which stored claims lack.
+And a course can show a value of a held transaction that sent nothing of it. That was against promise 2, and has [since been mended](bugs/a-course-showed-a-held-title.md).
 
 ## The copy of a course whose first exam is held
 

@@ -29,7 +29,7 @@ final class Reading {
         this.whole = whole;
         this.held = Set.copyOf(held);
         Set<Long> heldRepeats = whole.inputs()
-                .filter(input -> input.isCounted() && input.kind() != State.END && isEnteredByItsHeldWriter(input))
+                .filter(input -> input.isCounted() && input.kind() != State.END && hasHeldValue(input))
                 .map(Input::source)
                 .collect(Collectors.toSet());
         shown = held.isEmpty() ? whole : withCopies(input -> !isHeld(input) && !heldRepeats.contains(input.source()));
@@ -73,12 +73,37 @@ final class Reading {
                                 : isCopyOfShown(cause, reader));
     }
 
-    /** The old values of a held update stay, also if their row gets another key meanwhile. */
     Input asShown(Input input, Receiver reader) {
+        Claim body = withOldValues(input, reader);
+        if (Writer.of(input, plan()).isEcho()
+                && !input.isCounted()
+                && (input.kind() == State.START || input.kind() == State.CHANGE)
+                && body.needs(input.tau().txn()).any(this::isHeld)) {
+            body = input.kind() == State.START && body.exists() && isHeld(body.root())
+                    ? Claim.NOTHING
+                    : withoutHeldValues(body);
+        }
+        return new Input(
+                input.item(), input.tau(), input.source(), input.kind(), body, input.match(), input.isFromAbroad());
+    }
+
+    /** Nothing of a held transaction shows because an own one brings it back. */
+    private Claim withoutHeldValues(Claim echo) {
+        Cell[] cells = new Cell[echo.cells().length];
+        for (int column = 0; column < cells.length; column++) {
+            for (Cell cell = echo.cell(column); cell != null; cell = cell.next()) {
+                cells[column] = cell.needs().any(this::isHeld) ? cells[column] : cell.before(cells[column]);
+            }
+        }
+        return echo.withCells(cells);
+    }
+
+    /** The old values of a held update stay, also if their row gets another key meanwhile. */
+    private Claim withOldValues(Input input, Receiver reader) {
         if (input.kind() != State.START
                 || !input.body().is(Claim.MOVED)
                 || !input.body().needs(input.tau().txn()).any(this::isHeld)) {
-            return input;
+            return input.body();
         }
         Cell[] cells = input.body().cells().clone();
         Arrays.setAll(cells, column -> {
@@ -100,14 +125,7 @@ final class Reading {
                     .toList();
             return old.size() == 1 ? old.getFirst().orElse(null) : cells[column];
         });
-        return new Input(
-                input.item(),
-                input.tau(),
-                input.source(),
-                input.kind(),
-                input.body().withCells(cells),
-                input.match(),
-                input.isFromAbroad());
+        return input.body().withCells(cells);
     }
 
     Plan plan() {
@@ -176,8 +194,7 @@ final class Reading {
     }
 
     /** Such a value does not show because another row repeats it. */
-    private boolean isEnteredByItsHeldWriter(Input input) {
-        return isHeld(input.tau())
-                && input.body().needs(Tau.NONE).has(input.tau().txn());
+    private boolean hasHeldValue(Input input) {
+        return input.body().needs(Tau.NONE).any(this::isHeld);
     }
 }

@@ -22,7 +22,6 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promise 2, judged without the meaning: a peer shows all of each transaction that it does not list as held, and nothing of the others. */
 class EditsBesideHoldsTest {
@@ -96,7 +95,6 @@ class EditsBesideHoldsTest {
     }
 
     @Test
-    @ExpectedToFail("a repeated parent is held only with the transactions that have brought it")
     void aCourseShowsNoValueOfAHeldTransactionThatDidNotSendIt() throws IOException {
         Network network = Shape.BY_CODE.network();
         Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});

@@ -1,7 +1,6 @@
 package org.crosswalk.lab.sim;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,8 +21,6 @@ final class Register {
     private static final class Entity {
         final List<Write> writes = new ArrayList<>();
         int deletedBy = -1;
-        /** Of a module: the transactions after which it had no result, and so was sent nowhere. Their values may show: a known issue. */
-        final BitSet unsent = new BitSet();
 
         @Nullable
         Object get(int column, IntPredicate counts) {
@@ -81,7 +78,6 @@ final class Register {
                 edits.add(edit);
             }
         }
-        noteUnsent();
         return edits;
     }
 
@@ -102,14 +98,7 @@ final class Register {
                             txn, write.column, Objects.requireNonNull(row.get(write.column, other -> other < undone))))
                     .toList());
         }
-        noteUnsent();
         return true;
-    }
-
-    private void noteUnsent() {
-        live("module")
-                .forEach(module -> module.unsent.set(
-                        txn, live("result").stream().noneMatch(result -> module.equals(result.get(1, _ -> true)))));
     }
 
     private @Nullable Edit draw() {
@@ -155,9 +144,8 @@ final class Register {
                         .allMatch(column -> exam.get(column + 1).equals(module.value(column, counts))
                                 || module.writes.stream()
                                         .anyMatch(write -> write.value.equals(exam.get(column + 1))
-                                                && (counts.test(write.txn)
-                                                        ? isOnlyKept
-                                                        : module.unsent.get(write.txn))));
+                                                && counts.test(write.txn)
+                                                && isOnlyKept));
     }
 
     private boolean isFree(@Nullable Object student, Entity module) {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.HiddenMatches.Hidden;
 import org.crosswalk.core.meaning.State;
@@ -151,7 +150,7 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
         }
         boolean isOn =
                 starts.stream().anyMatch(visibility::shows) || (!hasEnded && row.shownBase.statementOf(source) != null);
-        boolean isToShow = hasMatch && !(lastStart != null && repeatsWhatIsHeld(lastStart, hidden.tally()));
+        boolean isToShow = hasMatch && !(lastStart != null && visibility.repeatsWhatIsHeld(lastStart));
         if (isOn && !isToShow) {
             starts.stream().filter(visibility::shows).forEach(exceptions::add);
         } else if (!isOn && isToShow && !starts.isEmpty()) {
@@ -175,7 +174,7 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
                                                 visibility.writer(entry.tau().txn(), hidden.feed()))
                                         && entry.sum()
                                                 > pendingMatches(entry.tau().txn(), entry, hidden.tally())))
-                && !repeatsWhatIsHeld(start, hidden.tally());
+                && !visibility.repeatsWhatIsHeld(start);
     }
 
     /** Shows a claim's last start, and hides the ends after it. */
@@ -191,21 +190,5 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
                 exceptions.add(event);
             }
         }
-    }
-
-    /** Another match that repeats what a held transaction has entered and brought here does not show it. */
-    private boolean repeatsWhatIsHeld(Event start, long tally) {
-        return visibility.hasHolds()
-                && start.body.needs(Tau.NONE).any(txn -> visibility.isHeld(txn) && hasBroughtMatch(txn, tally));
-    }
-
-    /** Also one that it has ended again in a later round. */
-    private boolean hasBroughtMatch(Tau txn, long tally) {
-        return uncoveredCounts(txn, tally)
-                .collect(Collectors.groupingBy(
-                        count -> List.of(count.tau(), count.member()), Collectors.summingInt(Part.Count::more)))
-                .values()
-                .stream()
-                .anyMatch(more -> more > 0);
     }
 }

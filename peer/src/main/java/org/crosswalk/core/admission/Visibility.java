@@ -158,9 +158,14 @@ public final class Visibility implements Rows.Hiding, World {
         return hasHolds()
                 && event.body.canBeHeld()
                 && (isHeld(writer(event))
-                        || (!event.counted
-                                && strictInsert(event.kind, event.body) instanceof Tau insert
-                                && isHeld(insert)));
+                        || (event.counted
+                                ? repeatsWhatIsHeld(event)
+                                : strictInsert(event.kind, event.body) instanceof Tau insert && isHeld(insert)));
+    }
+
+    /** No match shows a counted claim that has a value of a held transaction. */
+    boolean repeatsWhatIsHeld(Event counted) {
+        return hasHolds() && counted.body.needs(Tau.NONE).any(this::isHeld);
     }
 
     /** Holds a writer or lifts its hold, given the parts of its transaction. The rows are not folded again. */
@@ -223,7 +228,7 @@ public final class Visibility implements Rows.Hiding, World {
         return event.died == 0 || isPending(event.died);
     }
 
-    boolean hasHadItsTurn(Event event) {
+    public boolean hasHadItsTurn(Event event) {
         return !event.isAnti() && !isPending(event.born) && mayShow(event);
     }
 
@@ -234,7 +239,9 @@ public final class Visibility implements Rows.Hiding, World {
 
     @Override
     public boolean alters(Event event) {
-        return moved().bringsHeldValue(event) || copies().isHeldCopy(event);
+        return moved().bringsHeldValue(event)
+                || new HeldValuesInEchoes(this).bringsHeldValue(event)
+                || copies().isHeldCopy(event);
     }
 
     public LocalCopies copies() {
@@ -287,7 +294,7 @@ public final class Visibility implements Rows.Hiding, World {
         for (int i = 0; i < row.events.size() && row.events.get(i).tau.isBefore(end); i++) {
             Event event = row.events.get(i);
             if (shows(event) != exceptions.contains(event) || copies().showsAnyway(row, event)) {
-                Event shown = moved().asShown(row, event);
+                Event shown = new HeldValuesInEchoes(this).asShown(moved().asShown(row, event));
                 visitor.accept(state, shown);
                 state = shown.appliedTo(state, row.rel);
             }

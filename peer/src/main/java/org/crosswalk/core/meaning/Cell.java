@@ -164,7 +164,7 @@ public record Cell(
         return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, null);
     }
 
-    Cell before(@Nullable Cell other) {
+    public Cell before(@Nullable Cell other) {
         return other == null && next == null
                 ? this
                 : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, other);

@@ -35,7 +35,7 @@ final class OutdatedCopies {
     }
 
     /** It is neither computed from several cells, nor read from a parent that another edit has chosen. */
-    private static boolean isOneEdit(Cell cell) {
+    static boolean isOneEdit(Cell cell) {
         return cell.causes().size() == 1
                 && cell.needs().size() <= 1
                 && cell.route().recentSize() == cell.route().size();

@@ -145,6 +145,9 @@ final class Transition {
     private void change(@Nullable Statement old, long source, Claim body) {
         if (old != null ? old.claim().birth().equals(body.birth()) : body.is(Claim.OF_PATCH)) {
             replace(old, Statement.of(source, (old == null ? Claim.NOTHING : old.claim()).with(body)));
+            if (old != null && old.claim().exists() && next.inputs.size() > 1) {
+                next.inputs = UndoneCopies.lessCopies(rel, next.inputs, next.txn, old.claim(), body);
+            }
         }
     }
 
@@ -164,6 +167,7 @@ final class Transition {
     private void undo(Tau stamp) {
         next.inputs = State.minus(
                 next.inputs, input -> input.isOwn() && input.claim().latest().equals(stamp));
+        next.inputs = UndoneCopies.lessEchoes(rel, next.inputs, stamp);
         next.marks = State.minus(next.marks, mark -> mark.stamp().equals(stamp));
         next.erasures = State.minus(next.erasures, erasure -> erasure.stamp().equals(stamp));
     }

@@ -154,7 +154,7 @@ public final class Firing {
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
-        inherited.removeIf(replay.rows.isUnsettled.negate());
+        inherited.removeIf(replay.rows.mayBeHidden.negate());
         run.slice.restAllOn(inherited);
         return run.slice.summed();
     }
@@ -272,7 +272,7 @@ public final class Firing {
 
         private void restOn(int peer, Stamps transactions) {
             for (int i = 0; i < transactions.size(); i++) {
-                if (replay.rows.isUnsettled.test(transactions.get(i))) {
+                if (replay.rows.mayBeHidden.test(transactions.get(i))) {
                     slice.restOn(peer, transactions.get(i));
                 }
             }

@@ -62,7 +62,7 @@ final class Inputs {
                 isLatest ? counted.tally.lastCrossing(deleted) : counted.tally.crossings(change.tau, few, deleted);
         counted.tell(was, now, false, serial);
         counted.tell(now, was, true, serial);
-        if (change.body.needs(Tau.NONE).has(change.txn)) {
+        if (counted.tally.total() == change.count || change.body.needs(Tau.NONE).has(change.txn)) {
             rows.noteNeeds(row, change.body.needs(change.txn));
         }
     }

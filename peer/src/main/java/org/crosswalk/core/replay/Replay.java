@@ -99,7 +99,7 @@ public final class Replay {
     /** One for work that lasts many turns, on a branch of the store. */
     public Replay branch(Batch batch, Limits limits) {
         Replay branch = new Replay(plan, batch, limits, this);
-        branch.rows.isUnsettled = rows.isUnsettled;
+        branch.rows.mayBeHidden = rows.mayBeHidden;
         return branch;
     }
 

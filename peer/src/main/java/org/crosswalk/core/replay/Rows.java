@@ -55,8 +55,11 @@ public final class Rows {
 
     @SuppressWarnings("NullAway.Init") // Admission reads rows, so it is made later, and then sets these two.
     public Hiding hiding;
-    /** Whether some reader may not see a transaction yet. */
+    /** Whether a transaction is unsealed or stuck, or waits here. */
     public Predicate<Tau> isUnsettled = _ -> false;
+
+    /** Whether some reader, here or elsewhere, may not see a transaction yet. */
+    public Predicate<Tau> mayBeHidden = _ -> false;
 
     final Occurrences occurrences;
     final Indexes indexes;
@@ -93,7 +96,7 @@ public final class Rows {
     }
 
     /** Lists an item under the earlier transactions with which one of its events is held. */
-    void noteNeeds(Row row, Stamps needs) {
+    public void noteNeeds(Row row, Stamps needs) {
         for (int i = 0; i < needs.size(); i++) {
             batch.put(Space.NEED.key().tau(needs.get(i)).raw(row.id.bytes()), Batch.NOTHING);
         }

@@ -5,9 +5,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
@@ -40,13 +45,22 @@ final class HeldWith {
                 found.add(event.txn);
             }
         });
-        return found.isEmpty() ? Tau.NONE : found.getFirst();
+        row.events.stream()
+                .filter(event -> event.counted && event.txn.origin() != self && editsHeldClaim(event, visibility))
+                .forEach(event -> found.add(event.txn));
+        return found.stream().min(Tau::compareTo).orElse(Tau.NONE);
+    }
+
+    private static boolean editsHeldClaim(Event counted, Visibility visibility) {
+        return visibility.hasHadItsTurn(counted)
+                && !visibility.isHeld(counted.txn)
+                && counted.body.needs(Tau.NONE).has(counted.txn)
+                && counted.body.needs(counted.txn).any(visibility::isHeld);
     }
 
     private static boolean follows(Row row, State shown, Event event, Visibility visibility) {
         if (event.counted) {
-            return event.body.needs(Tau.NONE).has(event.txn)
-                    && event.body.needs(event.txn).any(visibility::isHeld);
+            return false;
         } else if (endsAHeldMove(row, event, visibility)
                 || (event.kind != State.END && event.body.needs(event.txn).any(visibility::isHeld))) {
             return true;
@@ -58,6 +72,12 @@ final class HeldWith {
         Life visible = shown.live(row.rel);
         State real = row.stateAt(event.tau.txn().previous());
         Life before = real.live(row.rel);
+        if (event.kind == State.CHANGE
+                && shown.statementOf(event.source) instanceof Statement seen
+                && real.statementOf(event.source) instanceof Statement said
+                && dropsKeptValue(row.rel, event, seen.claim(), said.claim())) {
+            return true;
+        }
         return startsOrBuries(event)
                 ? meetsKeptKey(event, visible, before)
                 : updatesHiddenRow(event, shown.missesChange(event.source, real) ? null : visible, before)
@@ -65,6 +85,26 @@ final class HeldWith {
                                 .noneMatch(other -> other.tau.isOfSameTxn(event.tau)
                                         && isSupport(other)
                                         && visibility.shows(other));
+    }
+
+    /** An update says all rivals of its cell anew. Those may lack another origin's value that only a hold keeps, and that it does not beat. */
+    private static boolean dropsKeptValue(Rel rel, Event update, Claim seen, Claim said) {
+        return IntStream.range(0, rel.width)
+                .filter(column -> update.body.cell(column) != null)
+                .anyMatch(column -> rivals(seen.cell(column))
+                        .filter(kept -> kept.kind() == Cell.Kind.ENTERED
+                                && kept.author().origin() != update.txn.origin())
+                        .anyMatch(kept -> rivals(said.cell(column))
+                                        .noneMatch(other -> other.value().isReal() && isOrBeats(rel, other, kept))
+                                && rivals(update.body.cell(column)).noneMatch(other -> isOrBeats(rel, other, kept))));
+    }
+
+    private static Stream<Cell> rivals(@Nullable Cell chain) {
+        return Stream.iterate(chain, Objects::nonNull, Cell::next);
+    }
+
+    private static boolean isOrBeats(Rel rel, Cell one, Cell other) {
+        return one.age().isAtLeast(other.age()) && rel.rank(one.author()) >= rel.rank(other.author());
     }
 
     /** Readers still see the row under its former key, which this end does not reach. A start ends what its source has said too. */

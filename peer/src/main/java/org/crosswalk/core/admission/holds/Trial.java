@@ -21,6 +21,7 @@ import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -194,7 +195,7 @@ final class Trial {
         for (Tau writer : writers) {
             parts(writer).forEach(part -> touch(part, isHeld));
             for (Row row : rows.needing(writer)) {
-                if ((rows.reach(lookAgain(row).row, writer) || row.isUnpacked) && rows.hasMoves(row.rel)) {
+                if (rows.reach(lookAgain(row).row, writer) || row.isUnpacked) {
                     rows.changed(row);
                 }
             }
@@ -310,11 +311,22 @@ final class Trial {
             item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
             index(item.row);
             visibility.copies().index(item.row);
+            noteHeldValues(item.row);
             if (!standing.isEmpty() && !item.isOnlyGathered()) {
                 disturbance.disturbFor(item, item.previous());
             }
         }
         return looked;
+    }
+
+    /** Format 12 did not list a counted claim under the transactions whose values it repeats. */
+    private void noteHeldValues(Row row) {
+        for (int i = 0; visibility.hasHolds() && i < row.events.size(); i++) {
+            Event event = row.events.get(i);
+            if (event.counted && event.body.needs(event.txn).any(visibility::isHeld)) {
+                rows.noteNeeds(row, event.body.needs(event.txn));
+            }
+        }
     }
 
     /** Readers may see a mixture of values that no mapping ever saw, and that the indexes therefore lack. */

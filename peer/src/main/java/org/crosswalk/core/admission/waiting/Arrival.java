@@ -400,7 +400,9 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         for (Event event : row.events.reversed()) {
             if (event.tau.isBefore(change.tau) && otherWaveOfStatement(write, event, change) instanceof Tau other) {
                 boolean isSameOrigin = other.origin() == write.wave().origin();
-                if (isSameOrigin || (event.kind != State.CHANGE && event.body.exists())) {
+                if (isSameOrigin
+                        || (event.kind != State.CHANGE && event.body.exists())
+                        || RemovalChecks.wouldShow(change, event)) {
                     write.needs().add(other);
                 }
                 if (event.kind == State.START && event.body.root().equals(other) && change.kind == State.CHANGE) {

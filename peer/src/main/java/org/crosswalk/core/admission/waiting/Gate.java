@@ -42,6 +42,7 @@ public final class Gate implements Pages.Listener {
     private final Completeness completeness;
     private final Decision decision;
 
+    private final StuckPeriod stuckPeriod = new StuckPeriod();
     private boolean isLoaded;
     private boolean hasNews;
     private long nowMs;
@@ -79,6 +80,7 @@ public final class Gate implements Pages.Listener {
                 visibility::trim);
         isLoaded = true;
         rows.isUnsettled = this::isUnsettled;
+        rows.mayBeHidden = txn -> stuckPeriod.includes(txn) || isUnsettled(txn);
         pages.listener = this;
         pages.forEachOpen(this::noticed);
         waves.relist(this::wake);
@@ -87,6 +89,7 @@ public final class Gate implements Pages.Listener {
     public void beginTurn(long nowMs, boolean isRecovering) {
         this.nowMs = nowMs;
         this.isRecovering = isRecovering;
+        stuckPeriod.beginTurn(nowMs, pages.hasNotices() || waves.hasParked());
         visibility.trim();
         waves.trim();
         staleRows.trim();
@@ -106,7 +109,7 @@ public final class Gate implements Pages.Listener {
                         || precedence.isLeftToRepair(stamp));
     }
 
-    /** Whether some reader, here or elsewhere, may not see a transaction yet. */
+    /** Whether it is unsealed or stuck, or waits here. */
     boolean isUnsettled(Tau txn) {
         return !pages.isSealed(txn) || pages.isStuck(txn) || waves.get(txn) != null;
     }
@@ -290,7 +293,9 @@ public final class Gate implements Pages.Listener {
             wave.hasNotices = isStuck;
             wave.doubt();
         }
-        if (!isStuck) {
+        if (isStuck) {
+            stuckPeriod.noteStuck(stamp);
+        } else {
             completeness.noLongerStuck(stamp);
         }
     }

@@ -13,6 +13,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -34,6 +35,16 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
             case State.CHANGE, State.EDIT -> removedColumns(body, txn).findAny().isPresent();
             default -> false;
         };
+    }
+
+    /** An update says all rivals of its cell anew. So it shows an earlier removal of its statement, unless it would have beaten what that removed. */
+    static boolean wouldShow(Change update, Event earlier) {
+        return update.kind == State.CHANGE
+                && earlier.kind == State.CHANGE
+                && removedColumns(earlier.body, earlier.txn)
+                        .anyMatch(column -> update.body.cell(column) instanceof Cell said
+                                && !(hasNewValue(said, update.txn)
+                                        && update.rel.rank(update.txn) >= update.rel.rank(earlier.txn)));
     }
 
     /** Those that an update clears. If it enters nothing, also those that it no longer gives, or gives an older value. */
@@ -60,13 +71,45 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
         }
         return switch (removal.kind) {
             case State.CHANGE ->
-                removedColumns(removal.body, removal.txn).allMatch(column -> isPastOlder(now, column, removal.txn));
+                removedColumns(removal.body, removal.txn).allMatch(column -> hasTakenEffect(removal, now, column));
             case State.ERASE ->
                 width > 0
                         ? isPastOlder(now, width - 1, removal.txn)
                         : earlierWords(now, removal.txn).findAny().isEmpty();
             default -> earlierWords(now, removal.txn).noneMatch(cell -> removal.body.exists() || cell.isCorrection());
         };
+    }
+
+    /** An undo brings an older value back, which a copy of the undone one would still beat, and a copy of an undone NULL still end. */
+    private boolean hasTakenEffect(Removal update, Image row, int column) {
+        Cell winner = row.winner(column);
+        if (update.body.cell(column) instanceof Cell restored
+                && restored.value().isReal()) {
+            if (!winner.value().isReal() && isEarlierWord(winner, update.txn)) {
+                return false;
+            }
+            if (winner.author().equals(restored.author())
+                    && winner.value().equals(restored.value())
+                    && undoesALaterValue(update, row, column)) {
+                return true;
+            }
+        }
+        return isPastOlder(row, column, update.txn);
+    }
+
+    /** Else its sender has only fallen back on another route's copy. */
+    private boolean undoesALaterValue(Removal update, Image row, int column) {
+        Row item = rows.get(row.rel(), row.parts().getFirst().key());
+        rows.reach(item, update.txn);
+        return !update.body.exists()
+                && item.stateAt(update.txn.previous()).inputs().stream()
+                        .anyMatch(input -> input.claim().cell(column) instanceof Cell undone
+                                && isEarlierWord(undone, update.txn)
+                                && undone.age().isAfter(row.winner(column).age()));
+    }
+
+    private static boolean isEarlierWord(Cell cell, Tau txn) {
+        return cell.author().origin() == txn.origin() && cell.age().isBefore(txn);
     }
 
     /** Whether a column has no entered value, or one that is no older than this transaction. */
@@ -77,10 +120,7 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
 
     /** The values in a row that this transaction's origin had entered before it. */
     private static Stream<Cell> earlierWords(Image row, Tau txn) {
-        return IntStream.range(0, row.values().length)
-                .mapToObj(row::winner)
-                .filter(cell ->
-                        cell.author().origin() == txn.origin() && cell.age().isBefore(txn));
+        return IntStream.range(0, row.values().length).mapToObj(row::winner).filter(cell -> isEarlierWord(cell, txn));
     }
 
     /** The removals in a row, from this transaction's on. */

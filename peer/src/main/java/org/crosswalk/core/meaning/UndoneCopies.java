@@ -1,0 +1,88 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/** An undo ends the copies of its update also on the routes that have yet to hear of it. What it brings back is older, and would lose to them. */
+final class UndoneCopies {
+    private UndoneCopies() {}
+
+    /** At the peer that undoes the transaction. */
+    static List<Statement> lessEchoes(Rel rel, List<Statement> inputs, Tau undone) {
+        return less(
+                inputs,
+                claim -> claim.depth() > 0 || !claim.exists(),
+                (column, cell) -> isPlainUpdate(rel, column, cell)
+                        && cell.author().equals(undone)
+                        && cell.causes().has(undone));
+    }
+
+    /** At its neighbour. A support that comes straight from the origin of this transaction has lost that origin's update, and has no later one. */
+    static List<Statement> lessCopies(Rel rel, List<Statement> inputs, Tau txn, Claim support, Claim change) {
+        int author = txn.origin();
+        List<Statement> left = inputs;
+        for (int c = 0; c < change.cells().length; c++) {
+            int changed = c;
+            if (change.cell(c) != null
+                    && wordOf(author, support.cell(c)) instanceof Cell undone
+                    && !(wordOf(author, change.cell(c)) instanceof Cell now
+                            && now.age().isAtLeast(undone.age()))
+                    && isPlainUpdate(rel, c, undone)
+                    && undone.route().size() == 2) {
+                left = less(
+                        left,
+                        claim -> claim.birth().equals(support.birth()),
+                        (column, copy) -> column == changed
+                                && copy.author().equals(undone.author())
+                                && isPlainUpdate(rel, column, copy)
+                                && copy.route()
+                                        .sharesAColumn(undone.route(), table -> rel.atlas.isTableOf(author, table)));
+            }
+        }
+        return left;
+    }
+
+    /** A row cannot do without its name or a reference meanwhile. */
+    private static boolean isPlainUpdate(Rel rel, int column, Cell cell) {
+        return !cell.isInsert()
+                && OutdatedCopies.isOneEdit(cell)
+                && !rel.isBindings
+                && rel.keyPlace[column] < 0
+                && !rel.isReference[column]
+                && !rel.isName(column);
+    }
+
+    private static @Nullable Cell wordOf(int author, @Nullable Cell chain) {
+        return chain == null || (chain.author().isSome() && chain.author().origin() == author)
+                ? chain
+                : wordOf(author, chain.next());
+    }
+
+    private static List<Statement> less(
+            List<Statement> inputs, Predicate<Claim> isConcerned, BiPredicate<Integer, Cell> goes) {
+        return inputs.stream()
+                .map(input -> input.members().size() == 0 && isConcerned.test(input.claim())
+                        ? Statement.of(input.source(), less(input.claim(), goes))
+                        : input)
+                .toList();
+    }
+
+    private static Claim less(Claim claim, BiPredicate<Integer, Cell> goes) {
+        Cell[] cells = new Cell[claim.cells().length];
+        for (int column = 0; column < cells.length; column++) {
+            cells[column] = less(claim.cell(column), column, goes);
+        }
+        return claim.withCells(cells);
+    }
+
+    private static @Nullable Cell less(@Nullable Cell chain, int column, BiPredicate<Integer, Cell> goes) {
+        if (chain == null) {
+            return null;
+        }
+        Cell rest = less(chain.next(), column, goes);
+        return goes.test(column, chain) ? rest : chain.before(rest);
+    }
+}
