@@ -21,15 +21,21 @@ interface Checker {
                 new RemarksStand(),
                 new TimetablesMatchTheirSheets(),
                 new TimetablesConverge(),
+                new ReportCardsAreWhole(),
                 new WaitingEnds(withinMs),
+                new WaitsNameAbsentPeers(withinMs),
                 new PeersConverge(withinMs),
                 new ConnectedPeersGoOn(withinMs));
     }
 
     void check(Logbook logbook, String peer, Consumer<String> complain);
 
+    default List<String> peers(Ring ring) {
+        return ring.names();
+    }
+
     default List<String> complaints(Logbook logbook) {
-        return logbook.ring.names().parallelStream()
+        return peers(logbook.ring).parallelStream()
                 .flatMap(peer -> {
                     List<String> found = new ArrayList<>();
                     check(logbook, peer, complaint -> {

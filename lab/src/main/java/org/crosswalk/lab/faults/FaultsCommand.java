@@ -1,5 +1,6 @@
 package org.crosswalk.lab.faults;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -37,6 +38,12 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--tangled", description = "Adds nested ids, joined and tested columns, and keys that are reused.")
     private boolean isTangled;
 
+    @Option(
+            names = "--offices",
+            description =
+                    "With --virtual: adds laptops, cleared marks, new numbers, undos, and links that end as a frame arrives.")
+    private boolean hasOffices;
+
     @Option(names = "--at-once", description = "How many faults may overlap.")
     private int atOnce = 2;
 
@@ -51,9 +58,10 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        checkArgument(virtual > 0 || !hasOffices, "--offices needs --virtual");
         List<Harm> usual = isTangled ? List.of(Harm.values()) : Harm.PLAIN;
         Trial trial = new Trial(
-                new Ring(peers, isTangled),
+                new Ring(peers, isTangled, hasOffices),
                 seconds,
                 rate,
                 harms.isEmpty() ? usual : harms,

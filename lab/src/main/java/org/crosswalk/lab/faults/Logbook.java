@@ -55,6 +55,9 @@ final class Logbook implements Follower.Listener {
 
     final List<Fault> faults = new CopyOnWriteArrayList<>();
     final List<Wipe> wipes = new CopyOnWriteArrayList<>();
+    /** By file: its report card at the start, and after each acknowledged transaction that was not lost with a disk. */
+    final Map<Long, List<ReportCard>> histories = new ConcurrentSkipListMap<>();
+
     private final Map<String, List<Look>> looks = new ConcurrentHashMap<>();
     private final Map<String, List<Stream>> streams = new ConcurrentHashMap<>();
     private final LongSupplier clockMs;
@@ -94,6 +97,10 @@ final class Logbook implements Follower.Listener {
 
     List<Stream> streams(String peer) {
         return streams.computeIfAbsent(peer, _ -> new CopyOnWriteArrayList<>());
+    }
+
+    List<ReportCard> history(long file) {
+        return histories.computeIfAbsent(file, _ -> new ArrayList<>(List.of(ReportCard.NONE)));
     }
 
     /** In the order of their commits. */

@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The network under test. Each campus sends its sheets of grades to the next three, and is the origin of this pattern:
@@ -17,21 +19,26 @@ import java.util.stream.IntStream;
  * At 1 each sheet's course gets a placeholder id, until 0 publishes a real one. At 2 a mark over 100 is held.
  *
  * @param isTangled whether it also has a {@link Timetable}
+ * @param hasOffices whether it also has {@link Offices}
  */
-record Ring(int size, boolean isTangled) {
+record Ring(int size, boolean isTangled, boolean hasOffices) {
     static final int REACH = 4;
     static final int NEXT = 1;
     static final int STRICT = 2;
     static final int FAR = 3;
     static final int MOST_CAMPUSES = 1_000;
 
-    private static final int[][] SHEET_HOPS = {{0, 1}, {1, 3}, {3, 2}, {0, 2}, {1, 2}};
-    private static final int[][] GRADE_HOPS = {{0, 1}, {1, 2}, {2, 3}, {0, 2}};
+    static final int[][] SHEET_HOPS = {{0, 1}, {1, 3}, {3, 2}, {0, 2}, {1, 2}};
+    static final int[][] GRADE_HOPS = {{0, 1}, {1, 2}, {2, 3}, {0, 2}};
 
     Ring {
         if (size < REACH || size > MOST_CAMPUSES) {
             throw new IllegalArgumentException("a ring has from " + REACH + " to " + MOST_CAMPUSES + " campuses");
         }
+    }
+
+    Ring(int size, boolean isTangled) {
+        this(size, isTangled, false);
     }
 
     Ring(int size) {
@@ -48,6 +55,10 @@ record Ring(int size, boolean isTangled) {
 
     List<String> names() {
         return IntStream.range(0, size).mapToObj(this::name).toList();
+    }
+
+    List<String> namesWithLaptops() {
+        return Stream.concat(names().stream(), Offices.laptops(this).stream()).toList();
     }
 
     /** The far corner of the diamond that this campus relays. */
@@ -71,6 +82,9 @@ record Ring(int size, boolean isTangled) {
                     "mappings/" + name(home) + ".map",
                     mappings(home) + (isTangled ? Timetable.mappings(this, home) : ""));
         }
+        if (hasOffices) {
+            Offices.addFiles(this, ports, files);
+        }
         return files;
     }
 
@@ -90,18 +104,19 @@ record Ring(int size, boolean isTangled) {
     private String mappings(int home) {
         String sheet = "sheet(id: i, home: " + home + ", entry: e, course: k)";
         String grade = "grade(id: i, home: " + home + ", entry: e, sheet: s, mark: m, remark: r)";
-        StringBuilder rules = new StringBuilder();
-        for (int[] hop : SHEET_HOPS) {
-            rules.append(rule("sheets", home, hop[0], sheet, hop[1], sheet));
-        }
-        for (int[] hop : GRADE_HOPS) {
-            rules.append(rule("grades", home, hop[0], grade, hop[1], grade));
-        }
+
         String sitting = "course(id: c, code: k), " + name(home + NEXT) + ".sitting(sheet: i, course: c)";
-        return rules
+        return copies("sheets", home, sheet, SHEET_HOPS)
+                + copies("grades", home, grade, GRADE_HOPS)
                 + rule("echo", home, 3, grade, 0, grade.replace("mark: m", "mark: m / 10 * 10"))
                 + rule("sittings", home, 0, sheet, NEXT, sitting)
                 + rule("courses", home, 0, "catalogue(id: c, code: k)", NEXT, "course(id: c, code: k)");
+    }
+
+    String copies(String what, int home, String atom, int[][] hops) {
+        return Stream.of(hops)
+                .map(hop -> rule(what, home, hop[0], atom, hop[1], atom))
+                .collect(Collectors.joining());
     }
 
     private String rule(String what, int home, int from, String body, int to, String head) {

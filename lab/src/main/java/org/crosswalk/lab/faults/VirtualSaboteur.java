@@ -25,23 +25,18 @@ final class VirtualSaboteur {
     private final Logbook logbook;
     private final SplittableRandom random;
     private final Map<String, Workload> workloads;
-    private final Set<String> asking;
+    final OpenRequests requests;
     private final Map<Host, Harm> victims = new HashMap<>();
     private @Nullable Host wiped;
 
     VirtualSaboteur(
-            Trial trial,
-            Cluster cluster,
-            Logbook logbook,
-            SplittableRandom random,
-            Map<String, Workload> workloads,
-            Set<String> asking) {
+            Trial trial, Cluster cluster, Logbook logbook, SplittableRandom random, Map<String, Workload> workloads) {
         this.trial = trial;
         this.cluster = cluster;
         this.logbook = logbook;
         this.random = random;
         this.workloads = workloads;
-        this.asking = asking;
+        requests = new OpenRequests(cluster);
     }
 
     void start() {
@@ -129,7 +124,7 @@ final class VirtualSaboteur {
 
     private void replaceDisk(Host victim, MemoryStore disk, boolean isRestored, Runnable mended) {
         wiped = victim;
-        once(() -> !asking.contains(victim.name()), () -> {
+        once(() -> !requests.hasAnyFor(victim), () -> {
             long saidOnOneDisk = victim.engine().status().onOneDisk();
             victim.restore(disk);
             victim.start();

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.crosswalk.host.definition.NetworkReader;
@@ -16,13 +14,12 @@ import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
-import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
 
 /** The load of a {@link Trial} in virtual time, where a run repeats exactly and a killed peer may lose its unsynced writes. */
 final class VirtualTrial implements Observer {
     private static final int LOOK_EVERY_MS = 1_000;
-    private static final int RETRY_MS = 200;
+
     private static final int PATIENCE_MS = 600_000;
 
     private final Trial trial;
@@ -30,8 +27,7 @@ final class VirtualTrial implements Observer {
     private final Cluster cluster;
     private final Logbook logbook;
     private final Map<String, Workload> workloads = new HashMap<>();
-    /** The campuses whose clerks await an answer. */
-    private final Set<String> asking = new HashSet<>();
+    private final Offices offices;
 
     private final VirtualSaboteur saboteur;
 
@@ -45,19 +41,26 @@ final class VirtualTrial implements Observer {
                 Timing.brisk(random),
                 this);
         logbook = new Logbook(trial.ring(), cluster::nowMs);
-        saboteur = new VirtualSaboteur(trial, cluster, logbook, random.split(), workloads, asking);
+        saboteur = new VirtualSaboteur(trial, cluster, logbook, random.split(), workloads);
+        offices = new Offices(cluster, logbook, saboteur, new SplittableRandom(~trial.seed()));
     }
 
     Logbook run() {
         cluster.startAll();
         for (Host host : cluster.hosts()) {
-            workloads.put(host.name(), new Workload(host.name(), logbook, random.split()));
-            work(host);
+            if (trial.ring().names().contains(host.name())) {
+                workloads.put(host.name(), new Workload(host.name(), logbook, random.split()));
+                work(host);
+            }
             watch(host);
         }
         saboteur.start();
+        if (trial.ring().hasOffices()) {
+            offices.start();
+        }
         cluster.runFor(trial.seconds() * 1_000L);
-        if (!cluster.runUntil(() -> saboteur.isDone() && asking.isEmpty(), PATIENCE_MS)) {
+        if (!cluster.runUntil(
+                () -> saboteur.isDone() && saboteur.requests.isEmpty() && offices.areAllBack(), PATIENCE_MS)) {
             throw new AssertionError("a peer never became ready");
         }
         logbook.calmSinceMs = logbook.nowMs();
@@ -81,35 +84,29 @@ final class VirtualTrial implements Observer {
         logbook.stepped(peer, step);
     }
 
+    @Override
+    public void sent(String from, String to, byte[] frame) {
+        if (trial.ring().hasOffices()) {
+            offices.sent(from, to);
+        }
+    }
+
     private void work(Host host) {
         cluster.after(random.nextInt(2_000 / trial.rate() + 1), () -> {
             if (saboteur.isWiping(host)) {
                 work(host);
             } else if (!saboteur.isOver()) {
-                asking.add(host.name());
+
                 enter(host, requireNonNull(workloads.get(host.name())).next());
             }
         });
     }
 
     private void enter(Host host, Entry entry) {
-        if (!host.isUp()) {
-            cluster.after(RETRY_MS, () -> enter(host, entry));
-            return;
-        }
-        cluster.submit(
-                host.name(),
-                "entry-" + entry.number(),
-                entry.edits(host.tables().peer()),
-                answer -> {
-                    if (answer instanceof Outcome.Unavailable) {
-                        cluster.after(RETRY_MS, () -> enter(host, entry));
-                    } else {
-                        requireNonNull(workloads.get(host.name())).answered(entry, answer);
-                        asking.remove(host.name());
-                        work(host);
-                    }
-                });
+        saboteur.requests.send(host, "entry-" + entry.number(), entry::edits, answer -> {
+            requireNonNull(workloads.get(host.name())).answered(entry, answer);
+            work(host);
+        });
     }
 
     private void watch(Host host) {

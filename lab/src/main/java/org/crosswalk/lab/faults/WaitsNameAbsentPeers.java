@@ -1,0 +1,34 @@
+package org.crosswalk.lab.faults;
+
+import com.google.common.base.Splitter;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.crosswalk.model.api.Hold;
+
+/** Promise 2. However long one peer stays away, no wait names only others. */
+record WaitsNameAbsentPeers(long withinMs) implements Checker {
+    @Override
+    public List<String> peers(Ring ring) {
+        return ring.namesWithLaptops();
+    }
+
+    @Override
+    public void check(Logbook logbook, String peer, Consumer<String> complain) {
+        for (Logbook.Look look : logbook.looks(peer)) {
+            List<String> absent = logbook.faults.stream()
+                    .filter(fault -> fault.overlaps(look.beganMs() - withinMs, look.endedMs()))
+                    .flatMap(fault -> fault.touched().stream())
+                    .toList();
+            // One that is cut off itself cannot know better.
+            boolean isCutOff = absent.contains(peer) || absent.contains(logbook.ring.name(Ring.index(peer)));
+            for (Hold hold : isCutOff ? List.<Hold>of() : look.held()) {
+                if (hold.reason().equals("waiting_for_peer")
+                        && Collections.disjoint(absent, Splitter.on(' ').splitToList(hold.message()))) {
+                    complain.accept("at %d ms only %s are away, but %s says: %s"
+                            .formatted(look.beganMs(), absent, hold.transaction(), hold.message()));
+                }
+            }
+        }
+    }
+}
