@@ -41,12 +41,14 @@ final class Offices {
     static List<String> laptops(Ring ring) {
         List<String> laptops = new ArrayList<>();
         for (int home = 0; ring.hasOffices() && home < ring.size(); home += CAMPUSES_FOR_A_LAPTOP) {
-            laptops.add("l" + home);
+            laptops.add(laptopOf(home));
         }
         return laptops;
     }
 
-    static void addFiles(Ring ring, IntSupplier ports, Map<String, String> files) {
+    static String laptopOf(int home) { return "l" + home; }
+
+static void addFiles(Ring ring, IntSupplier ports, Map<String, String> files) {
         StringBuilder rules = new StringBuilder();
         for (int home = 0; home < ring.size(); home++) {
             files.merge("peers/" + ring.name(home) + "/schema.sql", SCHEMA, String::concat);

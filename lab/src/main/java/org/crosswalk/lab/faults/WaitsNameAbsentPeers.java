@@ -1,5 +1,6 @@
 package org.crosswalk.lab.faults;
 
+import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import java.util.Collections;
 import java.util.List;
@@ -18,11 +19,10 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
         for (Logbook.Look look : logbook.looks(peer)) {
             List<String> absent = logbook.faults.stream()
                     .filter(fault -> fault.overlaps(look.beganMs() - withinMs, look.endedMs()))
-                    .flatMap(fault -> fault.touched().stream())
+                    .flatMap(fault -> fault.touched().stream()).flatMap(away -> Stream.of(away, Offices.laptopOf(Ring.index(away))))
                     .toList();
             // One that is cut off itself cannot know better.
-            boolean isCutOff = absent.contains(peer) || absent.contains(logbook.ring.name(Ring.index(peer)));
-            for (Hold hold : isCutOff ? List.<Hold>of() : look.held()) {
+            for (Hold hold : absent.contains(peer) ? List.<Hold>of() : look.held()) {
                 if (hold.reason().equals("waiting_for_peer")
                         && Collections.disjoint(absent, Splitter.on(' ').splitToList(hold.message()))) {
                     complain.accept("at %d ms only %s are away, but %s says: %s"
