@@ -46,9 +46,11 @@ final class Offices {
         return laptops;
     }
 
-    static String laptopOf(int home) { return "l" + home; }
+    static String laptopOf(int home) {
+        return "l" + home;
+    }
 
-static void addFiles(Ring ring, IntSupplier ports, Map<String, String> files) {
+    static void addFiles(Ring ring, IntSupplier ports, Map<String, String> files) {
         StringBuilder rules = new StringBuilder();
         for (int home = 0; home < ring.size(); home++) {
             files.merge("peers/" + ring.name(home) + "/schema.sql", SCHEMA, String::concat);

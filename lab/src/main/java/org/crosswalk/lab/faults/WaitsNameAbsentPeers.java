@@ -1,10 +1,10 @@
 package org.crosswalk.lab.faults;
 
-import java.util.stream.Stream;
 import com.google.common.base.Splitter;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.crosswalk.model.api.Hold;
 
 /** Promise 2. However long one peer stays away, no wait names only others. */
@@ -19,10 +19,11 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
         for (Logbook.Look look : logbook.looks(peer)) {
             List<String> absent = logbook.faults.stream()
                     .filter(fault -> fault.overlaps(look.beganMs() - withinMs, look.endedMs()))
-                    .flatMap(fault -> fault.touched().stream()).flatMap(away -> Stream.of(away, Offices.laptopOf(Ring.index(away))))
+                    .flatMap(fault -> fault.touched().stream())
+                    .flatMap(away -> Stream.of(away, Offices.laptopOf(Ring.index(away))))
                     .toList();
             // One that is cut off itself cannot know better.
-            for (Hold hold : absent.contains(peer) ? List.<Hold>of() : look.held()) {
+            for (Hold hold : absent.contains(peer) || !isSteady(logbook, look) ? List.<Hold>of() : look.held()) {
                 if (hold.reason().equals("waiting_for_peer")
                         && Collections.disjoint(absent, Splitter.on(' ').splitToList(hold.message()))) {
                     complain.accept("at %d ms only %s are away, but %s says: %s"
@@ -30,5 +31,13 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
                 }
             }
         }
+    }
+
+    /** No campus has just left or returned, which can delay the news of an earlier return. */
+    private boolean isSteady(Logbook logbook, Logbook.Look look) {
+        return logbook.faults.stream()
+                .filter(fault -> logbook.ring.names().containsAll(fault.touched()))
+                .flatMap(fault -> Stream.of(fault.fromMs(), fault.toMs()))
+                .noneMatch(atMs -> atMs > look.beganMs() - withinMs && atMs <= look.endedMs());
     }
 }

@@ -31,16 +31,34 @@ record Followers(Reading reading) {
 
     /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
     boolean hasArguableOne() {
-        return inputsByTransaction().values().stream()
-                .anyMatch(inputs -> inputs.stream()
-                        .anyMatch(input -> !input.isCounted()
-                                && updatesAHeldRow(
-                                        input,
-                                        inputs,
-                                        row(
+        return mayReferToAKeptKey()
+                || inputsByTransaction().values().stream()
+                        .anyMatch(inputs -> inputs.stream()
+                                .anyMatch(input -> !input.isCounted()
+                                        && updatesAHeldRow(
                                                 input,
-                                                reading.shown(),
-                                                input.tau().txn().inRound(Tau.ROUNDS)))));
+                                                inputs,
+                                                row(
+                                                        input,
+                                                        reading.shown(),
+                                                        input.tau().txn().inRound(Tau.ROUNDS)))));
+    }
+
+    /** Whether one writes a child while a key of the parent's table shows another row than has it. Which parent it means is left open. */
+    private boolean mayReferToAKeptKey() {
+        return inputsByTransaction().values().stream()
+                .flatMap(List::stream)
+                .anyMatch(child -> reading.whole()
+                        .inputs()
+                        .filter(parent -> child.item().rel().table.foreignKeys().stream()
+                                .anyMatch(key -> key.parent()
+                                        .equals(parent.item().rel().table.name())))
+                        .anyMatch(parent ->
+                                row(parent, reading.whole(), child.tau().txn().inRound(Tau.ROUNDS))
+                                                instanceof Life meant
+                                        && row(parent, reading.shown(), Tau.NEVER) instanceof Life seen
+                                        && meant.since().isAfter(seen.since())
+                                        && !meant.births().any(seen.births()::has)));
     }
 
     List<Fault> faults() {

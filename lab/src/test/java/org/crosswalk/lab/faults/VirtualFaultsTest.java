@@ -20,6 +20,14 @@ class VirtualFaultsTest {
     }
 
     @Test
+    void reportCardsStayWholeWhilePeersStayAway() {
+        Trial first = new Trial(new Ring(5, false, true), 30, 1, Harm.PLAIN, 2, 25_000, 1);
+        assertThat(VirtualFaults.complaints(
+                        first, 3, List.of(new ReportCardsAreWhole(), new WaitsNameAbsentPeers(10_000))))
+                .isEmpty();
+    }
+
+    @Test
     void theTenSecondsHoldWithLostDisksToo() {
         Trial first = new Trial(new Ring(5), 20, 3, List.of(Harm.values()), 2, 12_000, 1);
 

@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.holds;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Plan;
@@ -118,11 +120,11 @@ public final class Constraints {
     }
 
     /** Whether a row shows with these values. A heavy one does not stay in the heap, since each of many short children may have its own. */
-    boolean exists(Columns by, Value[] values) {
+    boolean exists(Columns by, Value[] values, Predicate<Row> counts) {
         boolean[] isFound = {false};
         long bulk = rows.bulkRead();
         rows.glance(() -> {
-            isFound[0] = !having(by, values, 1).isEmpty();
+            isFound[0] = Iterables.any(having(by, values, 1), counts::test);
             return rows.bulkRead() == bulk;
         });
         return isFound[0];

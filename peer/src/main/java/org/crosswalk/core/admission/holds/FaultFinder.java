@@ -89,6 +89,7 @@ final class FaultFinder {
             }
             case FOREIGN_KEY -> {
                 findMissingParents(item, sound, faults);
+                findOthersChildren(item, faults);
                 findLeftChildren(item, sound == null && item.isUntested ? item.before : sound, faults);
             }
         }
@@ -194,8 +195,11 @@ final class FaultFinder {
         for (Reference reference : constraints.of(item.row.rel).parents()) {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
-                    && !constraints.exists(reference.parent(), values)) {
-                if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))
+                    && !constraints.exists(
+                            reference.parent(), values, parent -> !isFormerOwner(parent, item.row, reference))) {
+                if (constraints.exists(reference.parent(), values, _ -> true)) {
+                    faults.add(wrongParent(item.row, reference, values));
+                } else if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))
                         || isLostInARace(reference.parent(), values)) {
                     item.leaveToHolds(item.row);
                 } else {
@@ -209,7 +213,7 @@ final class FaultFinder {
         for (Reference reference : constraints.of(item.row.rel).children()) {
             if (reference.parent().differ(was, item.now())
                     && reference.parent().of(was) instanceof Value[] values
-                    && !constraints.exists(reference.parent(), values)) {
+                    && !constraints.exists(reference.parent(), values, _ -> true)) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
                     if (purpose == Purpose.REFUSE_UNLESS_RACE || (purpose.isOwn() && isOnlyEcho(child, item.row))) {
                         item.leaveToHolds(child);
@@ -219,6 +223,54 @@ final class FaultFinder {
                 }
             }
         }
+    }
+
+    private void findOthersChildren(TrialRow item, List<Fault> faults) {
+        for (Reference reference : constraints.of(item.row.rel).children()) {
+            if (reference.parent().of(item.now()) instanceof Value[] values && hasHiddenSuccessor(item.row)) {
+                constraints.having(reference.child(), values, Integer.MAX_VALUE).stream()
+                        .filter(child -> isFormerOwner(item.row, child, reference))
+                        .forEach(child -> faults.add(wrongParent(child, reference, values)));
+            }
+        }
+    }
+
+    /** Whether another row has had the key since the one that readers still see. */
+    private boolean hasHiddenSuccessor(Row parent) {
+        return !purpose.isOwn()
+                && visibility.state(parent) != parent.state()
+                && visibility.state(parent).live(parent.rel) instanceof Life seen
+                && parent.state().lives(parent.rel).stream().anyMatch(other -> isSuccessor(other, seen));
+    }
+
+    private static boolean isSuccessor(Life other, Life seen) {
+        return other.since().isAfter(seen.since()) && !other.births().any(seen.births()::has);
+    }
+
+    /** Whether the key had passed on when another peer wrote the child. */
+    private boolean isFormerOwner(Row parent, Row child, Reference reference) {
+        Tau writer = hasHiddenSuccessor(parent)
+                ? blame.writer(child, reference.child().columns())
+                : Tau.NONE;
+        if (writer.isNone() || writer.origin() == plan.self) {
+            return false;
+        }
+        rows.reach(parent, writer);
+        return parent.stateAt(writer.inRound(Tau.ROUNDS - 1)).live(parent.rel) instanceof Life meant
+                && isSuccessor(meant, requireNonNull(visibility.state(parent).live(parent.rel)));
+    }
+
+    private Fault wrongParent(Row child, Reference reference, Value[] values) {
+        return new Fault(
+                "row_held",
+                "a row of " + child.rel.table.title() + " refers to "
+                        + reference.parent().describe(values) + ", which is still another row here",
+                child,
+                culprit(() -> blame.writer(child, reference.child().columns())),
+                Stream.concat(
+                                blame.items(child, reference.child().columns()).stream(),
+                                constraints.having(reference.parent(), values, 1).stream())
+                        .toList());
     }
 
     /** Only the row that has just changed is blamed for being outdated: readers may have seen the other. */

@@ -61,7 +61,7 @@ public final class Gate implements Pages.Listener {
         openGuards = new OpenGuards(plan, batch, rows);
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
-        staleRows = new StaleRows(plan, batch, constants);
+        staleRows = new StaleRows(plan, rows, constants);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(

@@ -83,7 +83,16 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
     /** An undo brings an older value back, which a copy of the undone one would still beat, and a copy of an undone NULL still end. */
     private boolean hasTakenEffect(Removal update, Image row, int column) {
         Cell winner = row.winner(column);
-        if (update.body.cell(column) instanceof Cell restored) { if (winner.author().equals(restored.author()) && winner.value().equals(restored.value()) && undoesALaterValue(update, row, column)) { return true; } if (!winner.value().isReal() && !winner.isInsert() && isEarlierWord(winner, update.txn)) { return false; }  }
+        if (update.body.cell(column) instanceof Cell restored) {
+            if (winner.author().equals(restored.author())
+                    && winner.value().equals(restored.value())
+                    && undoesALaterValue(update, row, column)) {
+                return true;
+            }
+            if (!winner.value().isReal() && !winner.isInsert() && isEarlierWord(winner, update.txn)) {
+                return false;
+            }
+        }
         return isPastOlder(row, column, update.txn);
     }
 

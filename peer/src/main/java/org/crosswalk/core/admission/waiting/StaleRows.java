@@ -1,6 +1,8 @@
 package org.crosswalk.core.admission.waiting;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,15 +17,19 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.SpillMap;
 import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +58,18 @@ final class StaleRows {
 
     private final Plan plan;
     private final Constants constants;
+    private final Rows rows;
+    /** The origins that have had an end stuck since nothing last was. */
+    private final BitSet enders = new BitSet();
 
     /** By row: the stuck waves that change it. */
     private final SpillMap<Long, NavigableMap<Tau, Absence>> byRow;
 
     private final SpillMap<Tau, Stuck> byWave;
 
-    StaleRows(Plan plan, Batch batch, Constants constants) {
+    StaleRows(Plan plan, Rows rows, Constants constants) {
+        Batch batch = rows.batch;
+        this.rows = rows;
         this.plan = plan;
         this.constants = constants;
         byRow = new SpillMap<>(
@@ -111,6 +122,9 @@ final class StaleRows {
                 byRow.remove(row);
             }
         }
+        if (byRow.isEmpty()) {
+            enders.clear();
+        }
         Map<Long, Absence> rows = new HashMap<>();
         for (Notice notice : notices) {
             if (notice.isTested() && notice.to() != plan.self) {
@@ -118,6 +132,7 @@ final class StaleRows {
             }
             if (notice.effects().stream().anyMatch(effect -> effect.kind() == Effect.ENDS)) {
                 rows.put(rowHere(notice.birth()), Absence.of(notice));
+                enders.set(wave.origin());
             }
         }
         rows.forEach((row, absence) -> {
@@ -176,14 +191,42 @@ final class StaleRows {
                 .forEach(passed::add);
     }
 
-    /**
-     * Where an earlier wave's change of another peer's row that this one came through is stuck, or null. It also has the wave need those of
-     * its origin that end a row whose key it takes.
-     */
+    /** Those of a write's new rows. One whose end is stuck may have left its key to a row that is stuck too. */
+    private Set<Long> parents(PendingWrite write) {
+        Set<Long> parents = new HashSet<>();
+        write.parts(rows.batch).stream()
+                .flatMap(part -> part.rows().stream())
+                .forEach(id -> rows.glance(() -> {
+                    addParents(rows.get(id), write.wave(), parents);
+                    return false;
+                }));
+        return parents;
+    }
+
+    private void addParents(Row row, Tau wave, Set<Long> parents) {
+        Tables tables = new Tables(plan, rows.present());
+        if (row.rel.table.foreignKeys().isEmpty() || !(tables.row(row.rel, row.key) instanceof Image child)) {
+            return;
+        }
+        for (Table.ForeignKey key : row.rel.table.foreignKeys()) {
+            Rel parent = plan.rel(key.parent());
+            if (key.parentColumns().equals(parent.table.key())
+                    && key.columns().stream()
+                            .anyMatch(column -> child.winner(column).age().equals(wave))
+                    && tables.row(parent, child.at(Rel.ints(key.columns()))) instanceof Image found) {
+                parents.add(rowHere(found.life().birth()));
+            }
+        }
+    }
+
+    /** Where an earlier wave's change of another peer's row that this one came through is stuck, or null. It also has the wave need those of
+     * its origin that end a row whose key it takes, or refers to. */
     @Nullable
     Absence absence(OpenWave wave) {
         for (PendingWrite write : wave.writes) {
-            for (long row : write.staleRows()) {
+            for (long row : enders.get(wave.stamp.origin())
+                    ? Sets.union(write.staleRows(), parents(write))
+                    : write.staleRows()) {
                 if (!(byRow.get(row) instanceof NavigableMap<Tau, Absence> stuck)) {
                     continue;
                 }
