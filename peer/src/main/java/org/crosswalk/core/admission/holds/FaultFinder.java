@@ -247,7 +247,7 @@ final class FaultFinder {
         return other.since().isAfter(seen.since()) && !other.births().any(seen.births()::has);
     }
 
-    /** Whether the key had passed on when another peer wrote the child. */
+    /** Whether the key had passed on when another peer wrote the child, and to a row that readers could tell from this one. */
     private boolean isFormerOwner(Row parent, Row child, Reference reference) {
         Tau writer = hasHiddenSuccessor(parent)
                 ? blame.writer(child, reference.child().columns())
@@ -257,7 +257,13 @@ final class FaultFinder {
         }
         rows.reach(parent, writer);
         return parent.stateAt(writer.inRound(Tau.ROUNDS - 1)).live(parent.rel) instanceof Life meant
-                && isSuccessor(meant, requireNonNull(visibility.state(parent).live(parent.rel)));
+                && isSuccessor(meant, requireNonNull(visibility.state(parent).live(parent.rel)))
+                && !Arrays.equals(
+                        visibility.view(parent),
+                        visibility
+                                .tables()
+                                .ghost(parent.rel, new Image.Piece(parent.key, meant))
+                                .values());
     }
 
     private Fault wrongParent(Row child, Reference reference, Value[] values) {
