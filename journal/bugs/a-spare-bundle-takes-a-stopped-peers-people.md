@@ -1,11 +1,13 @@
-# Open: a spare bundle takes a stopped peer's people
+# A spare bundle took a stopped peer's people
 
 **Found by** a tester who had not written the code.
 
 **How it showed.** A stopped peer got its first bundle as a spare, and was started as before. Its people got a 401. 5f680421 left them.
 
-**Cause.** People now have one home, and a first bundle moves `people.json` there.
+**Cause.** People have one home, and a first bundle moves `people.json` there. Moving it back unasked would let in whoever had been removed in the bundle.
 
-**Fix.** None yet. Moving it back unasked would let removed people in again, which was worse.
+**Fix.** They are only lent (`LentPeople`). The peer takes them back if its store has last run with this folder, and a neighbour has greeted it without finding it an old copy. `user remove` also reaches the spare, if that is still where it was made, and says to look after its copies.
 
-**Test.** None yet.
+**Cost.** While no neighbour answers, they still get a 401, which says why. A peer without neighbours cannot learn that its bundle has run on another disk.
+
+**Test.** `UserCommandTest.aSpareBundleLeavesThePeerItsPeople` and `aBundleThatHasRunKeepsThem`.

@@ -157,6 +157,11 @@ public final class Keyring {
         return isReplaced ? null : people.holderOf(token);
     }
 
+    /** Whether a bundle has taken the peer's people, and they may yet come back. */
+    public boolean awaitsPeople() {
+        return people.areLent();
+    }
+
     public String digestOfPeople() {
         return people.digest();
     }

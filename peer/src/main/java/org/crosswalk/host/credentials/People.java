@@ -35,28 +35,46 @@ public final class People {
     private final Path file;
     /** It has an empty file for each ended token, and lies outside {@code secrets/}, so that no copy of that brings one back. */
     private final Path removed;
+    /** Those whom a bundle has taken, until it is known whether that has run. */
+    private final Path lent;
+    /** Names that bundle's folder of credentials. */
+    private final Path borrower;
 
     private final Map<String, Person> byTokenHash = new HashMap<>();
     private List<?> readVersion = List.of();
 
     public People(Credentials credentials) {
-        folder = credentials.folder();
+        this(credentials.folder());
+    }
+
+    private People(Path folder) {
+        this.folder = folder;
         file = folder.resolve(FILE);
         removed = requireNonNull(folder.getParent()).resolveSibling(".removed");
+        lent = folder.resolve(".lent-people");
+        borrower = folder.resolve(".lent-to");
     }
 
     public List<Person> list() throws IOException {
+        return listIn(file);
+    }
+
+    private List<Person> listIn(Path file) throws IOException {
         try {
             return Stream.of(new ObjectMapper()
                             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
                             .readValue(Files.readAllBytes(file), Person[].class))
-                    .filter(person -> !Files.exists(removed.resolve(hash(person.tokenHash()))))
+                    .filter(person -> !hasRemoved(person))
                     .toList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (JsonProcessingException e) {
             throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
         }
+    }
+
+    private boolean hasRemoved(Person person) {
+        return Files.exists(removed.resolve(hash(person.tokenHash())));
     }
 
     /** Tells whether two folders have the same people. */
@@ -85,10 +103,10 @@ public final class People {
 
     /** Returns whether she was there. */
     public boolean remove(String name) throws IOException {
-        return Files.exists(file)
+        return (Files.exists(file) || areLent())
                 && PrivateFiles.underLock(folder, () -> {
                     List<Person> people = new ArrayList<>(list());
-                    List<Person> gone = people.stream()
+                    List<Person> gone = Stream.concat(people.stream(), listIn(lent).stream())
                             .filter(person -> person.name().equalsIgnoreCase(name))
                             .toList();
                     people.removeAll(gone);
@@ -97,18 +115,59 @@ public final class People {
                         PrivateFiles.write(
                                 PrivateFiles.createSharedFolder(removed).resolve(hash(person.tokenHash())), "");
                     }
+                    if (!gone.isEmpty()
+                            && borrower() instanceof People other
+                            && other.list().containsAll(gone)) {
+                        other.remove(name);
+                    }
                     return !gone.isEmpty();
                 });
     }
 
-    /** People have one home. What stayed behind would be outdated by the next change. */
-    public void moveTo(Credentials other) throws IOException {
+    /** People have one home. What stayed in force here would be outdated by the next change. */
+    public void lendTo(Credentials other) throws IOException {
         PrivateFiles.underLock(folder, () -> {
             if (Files.exists(file)) {
                 new People(other).save(list());
+                PrivateFiles.writeForFoldersOwner(
+                        borrower, other.folder().toAbsolutePath().toString());
+                PrivateFiles.writeForFoldersOwner(lent, Files.readString(file));
             }
             return Files.deleteIfExists(file);
         });
+    }
+
+    public boolean areLent() {
+        return Files.exists(lent);
+    }
+
+    /** Whether a bundle has once taken them, so that a copy of it may still have them. */
+    public boolean wereLent() {
+        return Files.exists(borrower);
+    }
+
+    private @Nullable People borrower() throws IOException {
+        return wereLent() ? new People(Path.of(Files.readString(borrower))) : null;
+    }
+
+    /** But nobody who has been removed, here or in the bundle, or whose name another has got. */
+    public void takeBackLent() throws IOException {
+        PrivateFiles.underLock(folder, () -> {
+            List<Person> people = new ArrayList<>(list());
+            People other = borrower();
+            for (Person person : listIn(lent)) {
+                if ((other == null || !other.hasRemoved(person))
+                        && people.stream().map(Person::name).noneMatch(person.name()::equalsIgnoreCase)) {
+                    people.add(person);
+                }
+            }
+            save(people);
+            return Files.deleteIfExists(lent);
+        });
+    }
+
+    public void giveUpLent() throws IOException {
+        Files.deleteIfExists(lent);
     }
 
     synchronized @Nullable Person holderOf(String token) {

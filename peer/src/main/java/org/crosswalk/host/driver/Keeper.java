@@ -63,6 +63,7 @@ public final class Keeper {
     private volatile boolean diskFull;
     private volatile Predicate<String> wasCommittedBeforeRestore = _ -> false;
     private boolean isDamaged;
+    private volatile boolean mayHaveRunElsewhere;
 
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
     public Keeper(
@@ -98,6 +99,11 @@ public final class Keeper {
 
     public Instance instance() {
         return instance;
+    }
+
+    /** Whether its store has not simply gone on from where it was last run with this network folder. */
+    public boolean mayHaveRunElsewhere() {
+        return mayHaveRunElsewhere;
     }
 
     public Meters meters() {
@@ -163,6 +169,7 @@ public final class Keeper {
         if (problem instanceof StartedOverException over) {
             // The end of a recovery begins a new series of steps too.
             if (over.isRecovering) {
+                mayHaveRunElsewhere = true;
                 LOG.warning(problem.getMessage());
             }
             instance.stop(new UnavailableException("recovering", name + " is recovering its data"));
@@ -254,6 +261,7 @@ public final class Keeper {
             } else {
                 credentials.noteKeysAsWhole();
             }
+            mayHaveRunElsewhere |= !lastVersion.isOfLastRun(store);
             lastVersion.check(store);
             isRestored = DiskState.isRestored(new Batch(store));
             // Without a neighbour, what the backup lacks is lost, and has to be sent again.

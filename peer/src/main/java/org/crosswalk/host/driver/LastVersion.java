@@ -45,6 +45,11 @@ final class LastVersion {
         }
     }
 
+    boolean isOfLastRun(Store store) {
+        return read() instanceof DiskVersion last
+                && last.run() == DiskState.versionOf(store).run();
+    }
+
     /** Takes a version that is on disk. */
     void note(DiskVersion version) {
         if (version.equals(written)) {

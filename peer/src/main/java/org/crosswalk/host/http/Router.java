@@ -45,7 +45,10 @@ record Router(List<ApiRoute> routes, Keyring keyring) {
                 "unauthorized",
                 keyring.isReplaced()
                         ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
-                        : "send this peer's token as 'Authorization: Bearer TOKEN'");
+                        : "send this peer's token as 'Authorization: Bearer TOKEN'"
+                                + (keyring.awaitsPeople()
+                                        ? "; people's tokens work again once it has met a neighbour"
+                                        : ""));
     }
 
     ApiRoute admit(HttpRequest request, String path) {

@@ -47,7 +47,7 @@ public final class Bundle {
         }
         PrivateFiles.sync(secrets);
         if (takesPeople) {
-            new People(credentials).moveTo(Credentials.of(bundle, peer));
+            new People(credentials).lendTo(Credentials.of(bundle, peer));
         }
         PrivateFiles.write(
                 credentials.folder().resolve(BUNDLED),

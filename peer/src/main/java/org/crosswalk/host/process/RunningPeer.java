@@ -105,9 +105,11 @@ public final class RunningPeer implements AutoCloseable {
         Released released = new Released(credentials, FormerNeighbours.of(network, name));
         links.define(network, name);
         Keeper keeper = new Keeper(network, name, credentials, keyring, released.names(), data, links);
+        LentPeople lent = new LentPeople(credentials, keeper);
+        lent.settleSoon();
         api.serve(network, name, keeper);
         this.network = network;
-        Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper, released));
+        Thread watcher = Thread.ofPlatform().name("watcher").daemon().unstarted(() -> watch(keeper, released, lent));
         shift = new Shift(keeper, watcher);
         watcher.start();
     }
@@ -136,7 +138,7 @@ public final class RunningPeer implements AutoCloseable {
         }
     }
 
-    private void watch(Keeper keeper, Released released) {
+    private void watch(Keeper keeper, Released released, LentPeople lent) {
         String lastProblem = "";
         String lastState = "ready";
         while (shift != null) {
@@ -147,6 +149,7 @@ public final class RunningPeer implements AutoCloseable {
                     LOG.info("the state is now " + state);
                     lastState = state;
                 }
+                lent.settle();
                 released.note(keeper.instance().lastStatus());
                 lastProblem = "";
             } catch (IOException e) {

@@ -133,6 +133,12 @@ final class UserCommand {
                                     ? "."
                                     : " from this folder. " + peer.name()
                                             + " does not answer: if it runs from another folder, remove her there."));
+            if (people().wereLent()) {
+                spec.commandLine()
+                        .getOut()
+                        .println("The first bundle of " + peer.name()
+                                + " took its people along. If you have moved or copied it, remove her there too.");
+            }
             return 0;
         }
     }

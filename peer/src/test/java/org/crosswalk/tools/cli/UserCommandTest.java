@@ -2,6 +2,7 @@ package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.crosswalk.host.process.TestNetwork.await;
 import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.UncheckedIOException;
@@ -9,6 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.crosswalk.host.credentials.Credentials;
+import org.crosswalk.host.credentials.People;
+import org.crosswalk.host.process.RunningPeer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +78,42 @@ class UserCommandTest extends WithClerks {
         run(0, "user", "remove", first, "north", "ada");
         registry.ok("bundle", "north", second);
         assertThat(run(0, "user", "list", second, "north")).doesNotContain("ada");
+    }
+
+    @Test
+    void aSpareBundleLeavesThePeerItsPeople() throws Exception {
+        Clerk ada = clerk("ada", GRADES);
+        Clerk bo = clerk("bo", GRADES);
+        Path spare = scratch.resolve("spare");
+        registry.stop("north");
+        registry.ok("bundle", "north", spare);
+        run(0, "user", "remove", spare, "north", "bo");
+
+        registry.restart("north", scratch.resolve("north"));
+
+        await("her token", () -> ada.get("/v1/status").startsWith("200"));
+        assertThat(bo.get("/v1/status")).startsWith("401");
+        new People(Credentials.of(registry.folder, "north")).remove("ada");
+        assertThat(run(0, "user", "list", spare, "north")).doesNotContain("ada");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "another disk"})
+    void aBundleThatHasRunKeepsThem(String data) throws Exception {
+        Clerk ada = clerk("ada", GRADES);
+        Path bundle = scratch.resolve("bundle");
+        registry.stop("north");
+        registry.ok("bundle", "north", scratch.resolve("made"));
+        Files.move(scratch.resolve("made"), bundle);
+        try (var _ = RunningPeer.start(bundle, registry.network, "north", scratch.resolve(data))) {
+            await("her token", () -> ada.query("SELECT 1").startsWith("200"));
+            run(0, "user", "remove", bundle, "north", "ada");
+        }
+
+        registry.restart("north", scratch.resolve("north"));
+
+        await("the peer's decision", () -> !new People(Credentials.of(registry.folder, "north")).areLent());
+        assertThat(ada.get("/v1/status")).startsWith("401");
     }
 
     @ParameterizedTest
