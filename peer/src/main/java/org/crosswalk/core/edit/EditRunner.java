@@ -63,6 +63,7 @@ public final class EditRunner {
             case Edit.Upsert upsert -> upsert(rel, upsert.cells());
             case Edit.Update update -> {
                 Draft draft = existing(rel, update.key(), find(rel, update.key()));
+                name(draft, update.cells());
                 update(draft, update.cells());
                 draft.requireNoValueUnder(update.cells());
             }
@@ -151,7 +152,7 @@ public final class EditRunner {
 
     private Draft existing(Rel rel, List<Value> key, @Nullable Draft draft) {
         if (draft == null) {
-            permission.toKnowOfAbsence(rel, key);
+            permission.toKnow(rel, key, null);
         }
         Editor.require(
                 draft != null, "missing_row", () -> rel.table.describe(rel.table.key(), key) + " does not exist");
@@ -199,15 +200,20 @@ public final class EditRunner {
         return List.of(some);
     }
 
+    /** Before any value is looked at, since a refusal for one could tell what the row has. */
+    private void name(Draft draft, Map<Integer, Value> cells) {
+        permission.toCause(RowEffect.update(draft.rel, draft.values, draft.values, cells.keySet()));
+        draft.isNamed = true;
+    }
+
     /** It also corrects an own row that is held. */
     private void upsert(Rel rel, Map<Integer, Value> cells) {
         List<Value> key = pick(widen(rel, cells), rel.key);
         if (findEvenIfHeld(rel, key, false) instanceof Draft draft) {
-            permission.toUpdate(rel, draft.values, draft.values, cells.keySet());
+            name(draft, cells);
             Image unhidden = all.row(rel, key);
             cells.forEach((column, value) ->
                     draft.repeated.set(column, rel.keyPlace[column] < 0 && !rel.isName(column) && value.isReal()));
-            draft.isNamed = true;
             update(
                     draft,
                     Maps.filterEntries(cells, cell -> !draft.isRepeated(unhidden, cell.getKey(), cell.getValue())));
@@ -218,7 +224,7 @@ public final class EditRunner {
 
     private void insert(Rel rel, Map<Integer, Value> cells) {
         Value[] values = widen(rel, cells);
-        permission.toInsert(rel, values, cells.keySet());
+        permission.toCause(RowEffect.insert(rel, values, cells::containsKey));
         requireFree(rel, values, null);
         cells.keySet().forEach(column -> requireFillable(rel, column, values[column]));
         drafts.pinChildren(rel, values);
@@ -262,7 +268,7 @@ public final class EditRunner {
     private void requireFree(Rel rel, Value[] values, @Nullable Draft but) {
         Draft other = find(rel, pick(values, rel.key));
         if (other != null) {
-            permission.toKnowOf(rel, other.values);
+            permission.toKnow(rel, other.key(), other);
         }
         Editor.require(
                 other == null || other == but,
@@ -298,7 +304,7 @@ public final class EditRunner {
             }
         });
         Arrays.stream(cascaded).forEach(draft.cascaded::set);
-        permission.toUpdate(draft.rel, draft.values, values, cells.keySet());
+        permission.toCause(RowEffect.update(draft.rel, draft.values, values, cells.keySet()));
         requireFree(draft.rel, values, draft);
         if (constraints.of(draft.rel).uniques().stream().anyMatch(unique -> unique.differ(values, draft.values))) {
             drafts.pinChildren(draft.rel, values);
@@ -309,9 +315,8 @@ public final class EditRunner {
     /** Gives a row these values, or with null deletes it, and acts on its children. */
     private void change(Draft parent, Value @Nullable [] values) {
         Value[] old = parent.values;
-        if (values == null) {
-            permission.toWriteAllOf(parent.rel, old);
-        }
+        permission.toCause(
+                values == null ? RowEffect.end(parent.rel, old) : RowEffect.update(parent.rel, old, values, Set.of()));
         parent.isDeleted = values == null;
         parent.deletedAfter = drafts.size();
         parent.lastEdit = edits;
@@ -363,7 +368,6 @@ public final class EditRunner {
             IntStream.range(0, columns.length)
                     .forEach(i -> values[columns[i]] =
                             parent.values[reference.parent().columns()[i]]);
-            permission.toUpdate(child.rel, child.values, values, Set.of());
             change(child, values);
         } else if (action == Table.Action.RESTRICT || (action == Table.Action.NO_ACTION && !spelled.equals(old))) {
             restrictions.add(() -> Editor.require(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
@@ -18,12 +19,14 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -52,8 +55,9 @@ public final class Editor implements VisibleRows {
     private final EditRunner sheet;
 
     private Permission permission = new Permission(null);
-    private Runnable checkOfUndo = () -> {};
-    private Runnable checkOfWhatShows = () -> {};
+    /** Those that are known only once the changes are applied, and once they show. */
+    private Supplier<Stream<RowEffect>> appliedEffects = Stream::of, shownEffects = Stream::of;
+
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -128,21 +132,37 @@ public final class Editor implements VisibleRows {
         if (undo != null) {
             permission.toUndo(undo, rows.batch);
             List<Change> changes = new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
-            checkOfUndo = permission.toApply(changes, plan, rows.present());
-            checkOfWhatShows = permission.toApply(changes, plan, visibility);
+            appliedEffects = effectsOfUndo(changes, rows.present());
+            shownEffects = effectsOfUndo(changes, visibility);
             return changes;
         }
         sheet.finish(expects);
-        permission.toEnterUntyped(sheet.drafts(), plan, sheet::find);
-        checkOfWhatShows = () -> permission.toHaveEntered(sheet.drafts(), visibility.tables());
-        events = new OwnEvents(plan, rows, visibility, constraints, permission, stamp);
+        SideEffects besides = new SideEffects(plan, constraints, visibility, new Tables(plan, rows.present()), sheet);
+        permission.toCauseAll(besides::foreseen);
+        shownEffects = besides::shown;
+        events = new OwnEvents(plan, rows, visibility, constraints, stamp);
         events.log(sheet.drafts());
         return events.changes();
     }
 
+    private Supplier<Stream<RowEffect>> effectsOfUndo(List<Change> changes, World world) {
+        UndoEffects undone = new UndoEffects(plan, world, permission.rights() == null ? List.of() : changes);
+        return () -> undone.turns().stream()
+                .flatMap(turn -> turn.effects(changes.getFirst().body.latest()));
+    }
+
+    private Outcome.@Nullable Refused refusalOf(Supplier<Stream<RowEffect>> effects) {
+        try {
+            permission.toCauseAll(effects);
+            return null;
+        } catch (ForbiddenException e) {
+            return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
+        }
+    }
+
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
-        if (Permission.refusalBy(checkOfUndo) instanceof Outcome.Refused refusal) {
+        if (refusalOf(appliedEffects) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         if (events == null
@@ -162,7 +182,7 @@ public final class Editor implements VisibleRows {
 
     /** Once it is uncovered. Mappings have also read what is hidden, so readers may lack a row that was named, or see another value than was typed. */
     public Outcome.@Nullable Refused checkWhatReadersSee() {
-        if (Permission.refusalBy(checkOfWhatShows) instanceof Outcome.Refused refusal) {
+        if (refusalOf(shownEffects) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         Tables shown = visibility.tables();

@@ -35,15 +35,13 @@ final class OwnEvents {
     private final Rows rows;
     private final Tables shown;
     private final Tables all;
-    private final Permission permission;
     private final Deletion deletion;
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
     private final List<List<Value>> typedKeys = new ArrayList<>();
 
-    OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Permission permission, Tau stamp) {
-        this.permission = permission;
+    OwnEvents(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Tau stamp) {
         this.plan = plan;
         this.rows = rows;
         this.stamp = stamp;
@@ -64,9 +62,7 @@ final class OwnEvents {
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
         for (Draft draft : drafts) {
-            List<Image> met = mergers.of(draft);
-            met.forEach(row -> permission.toWriteAllOf(draft.rel, row.values()));
-            log(draft, met);
+            log(draft, mergers.of(draft));
         }
     }
 
@@ -228,7 +224,6 @@ final class OwnEvents {
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
                 && shown.row(rel, key) == null) {
-            permission.toWriteAllOf(rel, held.values());
             erase(rel, own, Tau.NONE);
         }
 

@@ -21,6 +21,7 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,26 @@ public final class UndoEffects {
             Rel rel,
             List<Value> key,
             @Nullable Image before,
-            @Nullable Image after) {}
+            @Nullable Image after) {
+        /** Taking an insert back counts as that insert, with all that has been entered in its row since. */
+        Stream<RowEffect> effects(Tau undone) {
+            if (before != null && after != null) {
+                return Stream.of(RowEffect.update(rel, before.values(), after.values(), Set.of()));
+            } else if (before instanceof Image row
+                    && row.parts().stream()
+                            .flatMap(part -> part.life().births().stream())
+                            .anyMatch(undone::isOfSameTxn)) {
+                return Stream.of(RowEffect.insert(
+                        rel,
+                        row.values(),
+                        c -> row.cells().get(c).stream()
+                                .anyMatch(cell -> cell.kind() == Cell.Kind.ENTERED
+                                        && (cell.author().origin() != undone.origin()
+                                                || cell.route().size() == 1))));
+            }
+            return Stream.ofNullable(before != null ? before : after).map(row -> RowEffect.end(rel, row.values()));
+        }
+    }
 
     /** One edit of the undone transaction. A new key has two events. */
     private record Undone(Rel rel, int edit) {}

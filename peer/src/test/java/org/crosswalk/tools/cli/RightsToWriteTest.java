@@ -81,6 +81,29 @@ class RightsToWriteTest extends WithClerks {
     }
 
     @Test
+    void anIdReachesOnlyChildrenThatSheMayWriteWhicheverWaySheGivesIt() throws Exception {
+        registry.commit("south", "INSERT INTO room VALUES ('R1', 'ada')");
+        Clerk bo = clerk("bo", "write room", "write booking");
+        String id = bo.rows("SELECT id FROM room").replaceAll("[\\[\\]]", "");
+        assertThat(bo.edit(
+                        put("insert", "booking", "'day': 'x', 'room': " + id),
+                        put("insert", "room", "'id': 2, 'code': 'R2'")))
+                .startsWith("200");
+        Clerk ada = clerk("ada", "write room");
+        String insert = put("insert", "room", "'id': 1, 'code': 'R1'");
+
+        for (String edit : List.of(
+                insert,
+                update("room", "'id': " + id, "'id': 1"),
+                update("room", "'id': " + id, "'code': 'R2'"),
+                update("room", "'id': 2", "'code': 'R1'"))) {
+            assertThat(ada.edit(edit)).as(edit).startsWith(FORBIDDEN);
+        }
+        assertThat(bo.edit(insert)).startsWith("200");
+        assertThat(bo.rows("SELECT room FROM booking")).isEqualTo("[[1]]");
+    }
+
+    @Test
     void anExpectEntersNoRow() throws Exception {
         registry.commit("south", "INSERT INTO exam VALUES (2, 'A1', 'secret', 3), (3, 'L101', 'secret', 4)");
         Clerk ada = clerk("ada", GRADES);
