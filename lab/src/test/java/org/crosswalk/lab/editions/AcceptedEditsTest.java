@@ -7,7 +7,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited laptop's edit is accepted if it was within its rights by what it had been sent, and nothing takes that back. */
 class AcceptedEditsTest {
@@ -64,7 +63,6 @@ class AcceptedEditsTest {
     }
 
     @Test
-    @ExpectedToFail("a laptop ranks for itself, and so can show another winner than its campus")
     void whatItCommitsIsAcceptedAlsoIfItsCampusRanksARivalValueHigher() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), "write exam where course = 'L1'", "read exam");
         net.redefine(NORTHS_TRUST, NORTHS_TRUST + "\nrank = { south = 5 }");

@@ -8,9 +8,8 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** That a row has once met a laptop's rights does not let a laptop with unaltered files change it. */
+/** That a row has once met a laptop's rights does not let a laptop change it. */
 class RowsThatHaveLeftTest {
     private static final String EXAMS = "write exam where course = 'L1'";
     private static final Map<String, String> LAW = Map.of("student", "faculty = 'Law'");
@@ -47,6 +46,55 @@ class RowsThatHaveLeftTest {
         net.edit("pad", "put exam 3 ada L1");
         String grading = net.edit("pad", "set exam 3 grade F");
         net.edit("north", "set exam 3 course A1");
+
+        assertThatItIsForbidden(net, edit.replace("undo ", "undo " + grading));
+        assertThat(net.rows("pad", "exam")).endsWith("3 ada L1 F");
+
+        net.edit("north", "set exam 3 course L1");
+        net.edit("pad", "set exam 3 grade B");
+        assertThat(net.rows("south", "exam")).endsWith("3 ada L1 B");
+    }
+
+    @Test
+    void notIfItGetsThatRowByAnotherRightAndShowsADefaultInTheConditionsColumn() {
+        LimitedLaptop net =
+                new LimitedLaptop(1, true, Map.of(), "write student(name) where state = 'new'", "read student(name)");
+        net.edit("north", "set student ada state old");
+
+        assertThatItIsForbidden(net, "set student ada name Al");
+        net.edit("pad", "set student cy name Cyd");
+        assertThat(net.rows("south", "student")).contains("Cyd");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "3"})
+    void unlessItsEditCrossesTheNews(String exam) {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.cluster.host("south").setOffline(true);
+        net.edit("south", "set exam " + exam + " course A1");
+        net.edit("north", "put sheet 1");
+        net.cluster.host("pad").setOffline(true);
+        net.cluster.runUntilQuiet();
+        net.cluster.host("south").setOffline(false);
+        net.cluster.runUntilQuiet();
+        net.cluster.host("north").kill();
+        net.cluster.host("north").start();
+        net.edit("pad", "set exam " + exam + " grade A");
+
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+
+        assertThat(net.rows("south", "exam")).contains(exam + " ada A1 A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"set exam 3 grade A", "set exam 3 grade NULL", "delete exam 3", "set exam 3 id 4", "undo "})
+    void norItsOwnRowWithAlteredFiles(String edit) {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1");
+        String grading = net.edit("pad", "set exam 3 grade F");
+        net.edit("north", "set exam 3 course A1");
         String refused = assertThatItIsRefused(net, edit.replace("undo ", "undo " + grading));
         net.edit("pad", edit.startsWith("undo") ? "set exam 3 grade F" : "undo " + refused);
         assertThat(net.refused()).isEmpty();
@@ -64,7 +112,7 @@ class RowsThatHaveLeftTest {
         net.cluster.host("pad").setOffline(false);
         net.cluster.runUntilQuiet();
         assertThat(net.rows("south", "exam")).endsWith("3 ada A1 A");
-        assertThatItIsRefused(net, "set exam 3 grade B");
+        assertThatItIsForbidden(net, "set exam 3 grade B");
     }
 
     @Test
@@ -85,12 +133,12 @@ class RowsThatHaveLeftTest {
         net.edit("pad", "put exam 3 ada L1 F");
         net.edit("north", "set exam 3 course A1");
         net.edit("north", "delete exam 3");
-        assertThatItIsRefused(net, "set exam 3 id 4");
+        assertThatItIsForbidden(net, "set exam 3 id 4");
     }
 
     @Test
     void notByAnUpdateOfItsOwnRowWhoseKeyAnotherHasGot() {
-        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), EXAMS, "read student");
         net.edit("pad", "put exam 3 ada L1 F");
         net.edit("north", "set exam 3 course A1");
         net.edit("north", "delete exam 3");
@@ -113,7 +161,6 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
-    @ExpectedToFail("the campus does not know what the laptop has shown")
     void norWithAlteredFiles() {
         LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), EXAMS, "read exam");
         net.edit("north", "set exam 1 course A1");
@@ -125,6 +172,15 @@ class RowsThatHaveLeftTest {
         LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write student(id, faculty, name)");
         net.edit("pad", "put student bo Law Bo NULL");
         assertThatItIsRefused(net, "put student dee Law Di NULL NULL");
+    }
+
+    private static void assertThatItIsForbidden(LimitedLaptop net, String edit) {
+        for (String lost : List.of("pad", "north", "pad")) {
+            assertThat(net.submit("pad", edit))
+                    .isInstanceOfSatisfying(
+                            Outcome.Refused.class, no -> assertThat(no.code()).isEqualTo("forbidden"));
+            net.loseDisk(lost);
+        }
     }
 
     private static String assertThatItIsRefused(LimitedLaptop net, String edit) {

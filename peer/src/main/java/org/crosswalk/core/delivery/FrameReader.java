@@ -66,6 +66,7 @@ final class FrameReader {
             return;
         }
         link.heardUnsent = header.unsent();
+        link.hasHeardHeader = true;
         delivery.deposits.shown().heard(link);
         link.heardRun = header.run();
         link.heardSerial = header.serial();

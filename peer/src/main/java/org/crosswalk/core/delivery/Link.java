@@ -125,6 +125,8 @@ public final class Link implements Neighbour {
 
     /** How many messages its last frame has left in its queue. */
     long heardUnsent;
+    /** On this connection. A hello does not say what is queued. */
+    boolean hasHeardHeader;
 
     long toldTaken;
     int untoldBytes;
@@ -290,6 +292,11 @@ public final class Link implements Neighbour {
         return isGreeted && !presence.isSilent();
     }
 
+    /** Each of the two has taken all that the other had queued. */
+    public boolean isLevel() {
+        return isGreeted && entryCount == 0 && inbox.isEmpty() && heardUnsent == 0 && hasHeardHeader;
+    }
+
     public long lastQueued() {
         return lastSeq;
     }
@@ -343,6 +350,7 @@ public final class Link implements Neighbour {
         inbox.clear();
         following.clear();
         heardUnsent = 0;
+        hasHeardHeader = false;
         out = null;
         messages = null;
         words.clear();

@@ -93,6 +93,7 @@ final class Commits {
     /** Shows and logs a transaction that nothing has refused, and begins to send it. */
     Outcome publish(Attempt.Result done, Firing firing, Consumer<PendingWrite> show) {
         Tau stamp = done.stamp();
+        core.laptops.changedAt(stamp);
         core.gate.file(done.arrival(), false);
         if (done.request().terms().more() instanceof Boolean more) {
             core.delivery.outboxes.notePart(stamp, more);

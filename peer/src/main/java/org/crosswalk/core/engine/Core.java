@@ -154,6 +154,7 @@ final class Core {
         if (meta.isRecovering || inbound.isAmidAMessage()) {
             return;
         }
+        laptops.noteContacts(jobs.isEmpty());
         laptops.list();
         List<PendingWrite> writes = recovery.firstRead().decide();
         if (!writes.isEmpty()) {

@@ -30,6 +30,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Trust;
+import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -334,7 +335,7 @@ final class LaptopRights {
                 && (cell.equals(Cell.GONE) || limit(change.rel).isLeftOut(column, cell));
     }
 
-    /** Only a row that the laptop has entered can have left its rights without its being told. */
+    /** Only a row that the laptop has entered stays on it when it leaves its rights. */
     private boolean mayWithdraw(Change change, List<Value> key, Past past) {
         Map<Integer, Value> cells = Maps.asMap(withdrawnColumns(change), _ -> Value.NULL);
         Rel rel = change.rel;
@@ -400,12 +401,15 @@ final class LaptopRights {
         return writes(row, cells, past) && allowsResult(row.rel(), row.values(), cells, past);
     }
 
-    private boolean writes(Image row, Map<Integer, Value> cells, Past past) {
+    private TableRights rightsTo(Image row, Past past) {
         return limit(row.rel())
-                        .rights()
-                        .writes(row.values(), cells.keySet().stream().mapToInt(c -> c))
-                && hasParents(
-                        row.rel(), row.values(), isOwn(row), hasEntered(row) ? past.sinceContact() : past, Set.of());
+                .rights()
+                .without(right -> plan.self == laptop && plan.unmetRights.isUnmet(row, right, past.last()));
+    }
+
+    private boolean writes(Image row, Map<Integer, Value> cells, Past past) {
+        return rightsTo(row, past).writes(row.values(), cells.keySet().stream().mapToInt(c -> c))
+                && hasParents(row.rel(), row.values(), isOwn(row), past, Set.of());
     }
 
     /** A row that has the UNIQUE values already would become one with it, or could lose them. */
@@ -459,7 +463,7 @@ final class LaptopRights {
                             : wasEver(
                                     versions,
                                     past,
-                                    one -> limit(parent).rights().sees(one.values())
+                                    one -> rightsTo(one, past).sees(one.values())
                                             && hasParents(
                                                     parent,
                                                     one.values(),
@@ -478,10 +482,7 @@ final class LaptopRights {
                 && !limit(rel).references().stream().allMatch(key -> isWhole(plan.rel(key.parent()), seen));
     }
 
-    /**
-     * Of the first of these rows, and its earlier versions. Another that had its key does not count, nor the laptop's own part of it. The
-     * laptop is never told that a row which it has entered has left, so for such a row being in touch counts as being told.
-     */
+    /** Of the first of these rows, and the versions that the laptop may still have had. Another that had its key does not count, nor the laptop's own part of it. */
     private boolean wasEver(Function<Past, Stream<Image>> versions, Past past, Predicate<Image> test) {
         Image last = versions.apply(past).findFirst().orElseThrow();
         if (test.test(last)) {
@@ -491,9 +492,9 @@ final class LaptopRights {
         }
         Set<Tau> others = Sets.filter(births(last), birth -> birth.origin() != laptop);
         Stream<Image> known = versions.apply(
-                        hasEntered(last)
-                                ? past.sinceContact()
-                                : past.hasAnotherRowAs(laptop, last, births(last)) ? past.lastMoment() : past)
+                        !hasEntered(last) && past.hasAnotherRowAs(laptop, last, births(last))
+                                ? past.lastMoment()
+                                : past.sinceContact())
                 .flatMap(row -> Stream.concat(Stream.of(row), byEarlierRanks(row, past)));
         return known.skip(1)
                 .filter(row -> !Collections.disjoint(births(row), others.isEmpty() ? births(last) : others))

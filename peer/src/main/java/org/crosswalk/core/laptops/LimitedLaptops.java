@@ -40,7 +40,7 @@ import org.crosswalk.model.value.Tau;
 
 /** Stands between a campus's limited laptops and its rows. It lets a transaction's changes through while all of them are allowed. */
 public final class LimitedLaptops implements Replay.Screen {
-    private record Laptop(Link link, LaptopRights rights, Absences absences) {}
+    private record Laptop(Link link, LaptopRights rights, Contact contact) {}
 
     private static final String EDITION = "edition of the limited laptops";
 
@@ -69,7 +69,7 @@ public final class LimitedLaptops implements Replay.Screen {
         sent = new SentChanges(rows.batch);
         for (Link link : delivery.links) {
             if (LaptopRights.of(plan, link.peer) instanceof LaptopRights rights) {
-                open(new Laptop(link, rights, new Absences(rows.batch, link.peer)));
+                open(new Laptop(link, rights, new Contact(rows.batch, link)));
             } else if (link.isClosed) {
                 sent.forget(link.peer);
             }
@@ -86,16 +86,17 @@ public final class LimitedLaptops implements Replay.Screen {
         byFeed.put(laptop.link.eventFeed(), laptop);
         refusals.keepTelling(laptop.link);
         sent.forbidden(peer).stream().filter(Place::isEdit).forEach(place -> refused.add(place.at()));
-        if (laptop.absences.isEmpty()) {
+        if (!laptop.contact.wasEverNoted()) {
             keepVerdictsOfFormatEleven(laptop);
         }
-        laptop.absences.note(false, meta.clock);
+        laptop.contact.note(false, meta.clock);
         if (!rows.batch.tau(EDITION).equals(plan.network.since())) {
+            laptop.contact.changedAt(0);
             sent.forbidden(peer).forEach(this::judgeAgain);
         }
     }
 
-    /** That format has logged none, and has kept no absences. */
+    /** That format has logged none, and has noted no contact. */
     private void keepVerdictsOfFormatEleven(Laptop laptop) {
         for (Place place : Iterables.filter(sent.of(laptop.link.peer), each -> !sent.isForbidden(each))) {
             Set<Long> accepted =
@@ -131,6 +132,7 @@ public final class LimitedLaptops implements Replay.Screen {
                 Row row = rows.get(change.rel, plan.open(change.row));
                 // A walk through the stored rows must also come to one of which all is refused.
                 rows.changed(row);
+                laptop.contact.heard(change.tau);
                 arrivals(Place.of(laptop.link.peer, change, row.id)).add(change);
             } else {
                 passed.add(change);
@@ -250,7 +252,7 @@ public final class LimitedLaptops implements Replay.Screen {
             return true;
         }
         long edition = plan.network.since().clock();
-        long contact = laptop.absences.contactBefore(place.at());
+        long contact = place.isEdit() ? laptop.contact.before(place.at()) : 0;
         Verdict old = verdicts.of(place) instanceof Verdict known
                 ? known
                 : new Verdict(edition, contact, laptop.rights.haveRanksChangedSince(contact), Set.of());
@@ -306,12 +308,26 @@ public final class LimitedLaptops implements Replay.Screen {
 
     @Override
     public void applied(List<Change> changes) {
-        for (Change change : byPeer.isEmpty() ? List.<Change>of() : changes) {
+        if (byPeer.isEmpty()) {
+            return;
+        }
+        changedAt(changes.stream().map(change -> change.tau).reduce(Tau.NEVER, Tau::min));
+        for (Change change : changes) {
             if (change.tau.isBefore(sent.latest())) {
                 topics(rows.get(change.rel, plan.open(change.row)), change.tau)
                         .forEach(topic -> sent.forEachReader(topic, change.tau, this::judgeAgain));
             }
         }
+    }
+
+    /** The laptops have yet to hear of what has happened to the rows at this tau. */
+    public void changedAt(Tau tau) {
+        byPeer.values().forEach(laptop -> laptop.contact.changedAt(tau.clock()));
+    }
+
+    /** @param isAllQueued this peer has no work left that could send something */
+    public void noteContacts(boolean isAllQueued) {
+        byPeer.values().forEach(laptop -> laptop.contact.note(isAllQueued, meta.clock));
     }
 
     /** Whoever has found the row in an earlier state has read the row itself. */
@@ -337,7 +353,6 @@ public final class LimitedLaptops implements Replay.Screen {
 
     /** Brings the list of refusals up to date. It has a transaction until the laptop has undone or replaced all of it. */
     public void list() {
-        byPeer.values().forEach(laptop -> laptop.absences.note(laptop.link.isGreeted(), meta.clock));
         for (Tau txn : toList) {
             refusals.remove(txn);
             sent.firstForbidden(txn)

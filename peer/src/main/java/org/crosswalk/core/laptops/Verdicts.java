@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Verdicts {
     /**
      * @param edition the clock of the one under which something was first accepted
-     * @param contact see {@link Absences#contactBefore}
+     * @param contact see {@link Contact#before}
      * @param hadOtherRanks the campus has changed its trust between that contact and the first verdict
      * @param accepted hashes of the accepted changes, and of the births of the rows that those have met
      */

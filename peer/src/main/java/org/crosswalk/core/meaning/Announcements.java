@@ -31,19 +31,22 @@ final class Announcements {
                 subject = parents.isEmpty() ? Value.NULL : parents.getFirst().values()[scout.nameColumn()];
             }
             if (!(subject instanceof Value.Null)) {
-                List<Value> tag = List.of(new Value.Int(plan.tag(subject)));
-                Claim open = new Claim(
-                        Binding.BIRTH,
-                        Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
-                        List.of(),
-                        Tau.NONE,
-                        1,
-                        0,
-                        Tau.NONE,
-                        new Cell[1]);
-                speaker.give(new Given(scout.peer(), Plan.SCOUT, tag, tag, 0, speaker.source(0), open));
+                open(scout.peer(), List.of(new Value.Int(plan.tag(subject))));
             }
         }
+    }
+
+    void open(int peer, List<Value> tag) {
+        Claim open = new Claim(
+                Binding.BIRTH,
+                Cell.bare(Value.NULL, Tau.NONE, Route.EMPTY),
+                List.of(),
+                Tau.NONE,
+                1,
+                0,
+                Tau.NONE,
+                new Cell[1]);
+        speaker.give(new Given(peer, Plan.SCOUT, tag, tag, 0, speaker.source(0), open));
     }
 
     /**

@@ -54,6 +54,8 @@ public final class Plan {
     public final List<Rel> tables;
     public final Rel bindings;
     public final Rel openGuards;
+
+    public final UnmetRights unmetRights;
     public final Rel keyedEdits;
     /** The bindings by each value that they have ever been offered. */
     public final Access byBoundValue;
@@ -125,6 +127,7 @@ public final class Plan {
         ever = new Rules(self, rels.size());
         wiring.all.forEach(ever::add);
         timetable = new Timetable(wiring, self, rels.size());
+        unmetRights = new UnmetRights(this);
     }
 
     private Rel add(int id, Table table, List<Integer> key, int width, List<List<String>> indexes) {

@@ -189,6 +189,7 @@ public final class Speaker {
                 announcements.scout(row);
             }
             announcements.tellBindings();
+            plan.unmetRights.announce(this, announcements, claims);
         }
     }
 

@@ -19,8 +19,16 @@ import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Junction;
 
 /** Hashes what bears on rows in a definition. Disks and neighbours compare the result, so it is part of the formats. */
-final class Fingerprint {
+public final class Fingerprint {
     private final Encoder out = new Encoder();
+
+    Fingerprint() {}
+
+    public static long of(Expression term) {
+        Fingerprint fingerprint = new Fingerprint();
+        fingerprint.addTerm(term);
+        return fingerprint.hash();
+    }
 
     long hash() {
         return Hashing.sha256().hashBytes(out.toBytes()).asLong();

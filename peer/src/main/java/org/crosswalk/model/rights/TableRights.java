@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
@@ -138,6 +139,12 @@ public final class TableRights {
 
     public boolean writesAny() {
         return rights.stream().anyMatch(Right::writes);
+    }
+
+    public TableRights without(Predicate<Right> goes) {
+        return rights.stream().noneMatch(goes)
+                ? this
+                : new TableRights(table, rights.stream().filter(goes.negate()).toList());
     }
 
     TableRights stored() {
