@@ -88,13 +88,13 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail("a recovery does not know which of the logged stamps were drawn before the edition was taken")
     void norIfItLosesItsDiskBeforeItHasTheEdition() {
         Story story = new Story(NORTH_SOUTH);
         story.host("north").skewClock(HOUR_MS);
         story.put("north", "exam", "e1", "PAST").grade("north", "e1", "NOW");
         story.host("north").wipe();
-        story.apply(NORTH_SOUTH, NORTH_WEST);
+        story.apply(NORTH_SOUTH, NORTH_WEST).loseDisk("north").loseDisk("west");
+        assertThat(story.exams("west")).isEqualTo("e1 NOW");
         assertThat(story.heardBy("west")).doesNotContain("PAST");
     }
 

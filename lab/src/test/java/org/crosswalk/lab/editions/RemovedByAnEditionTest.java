@@ -72,7 +72,6 @@ class RemovedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail("its mappings get no break, which would take the old values from under its holds")
     void itIsSentNothingThatCameAndWentWhileItWasRetired() {
         Story story = new Story(NORTH_SOUTH, NORTH_WEST)
                 .retire("south")
@@ -82,6 +81,28 @@ class RemovedByAnEditionTest {
                 .putBack()
                 .apply(NORTH_SOUTH, NORTH_WEST);
         assertThat(story.heardBy("south").indexOf("private")).isNegative();
+    }
+
+    @Test
+    void itKeepsItsCorrectionsAndTheGradeUnderAHeldRegrade() {
+        Story story = new Story(NORTH_SOUTH, NORTH_WEST)
+                .put("north", "exam", "e1", "A")
+                .put("north", "exam", "e2", "A")
+                .put("north", "exam", "e3", "A")
+                .put("north", "exam", "e4", "A")
+                .grade("north", "e1", "BAD")
+                .grade("west", "e2", "B")
+                .retire("west")
+                .apply(NORTH_SOUTH)
+                .grade("north", "e3", "private")
+                .grade("north", "e3", "C")
+                .delete("north", "exam", "e4")
+                .put("north", "exam", "e5", "D")
+                .putBack()
+                .apply(NORTH_SOUTH, NORTH_WEST);
+
+        assertThat(story.exams("west")).isEqualTo("e1 A, e2 B, e3 C, e5 D");
+        assertThat(story.heardBy("west")).doesNotContain("private");
     }
 
     @Test

@@ -90,6 +90,9 @@ final class Greetings {
             return;
         }
         meta.clock = Math.max(meta.clock, hello.clock());
+        if (link.metWith == null) {
+            link.metWith = hello.deferred() == Hello.RECOVERING ? Tau.NEVER : hello.yourEdition();
+        }
         hasMetNeighbour = true;
         if (!Runs.hasHad(batch, meta, hello.yourLife(), hello.yourRun(), hello.yourSerial())
                 || wasStoodInForTooLate(link, hello)) {

@@ -78,6 +78,9 @@ public final class Link implements Neighbour {
     /** The latest {@link Hello#ownEdition} of any of its lives. */
     Tau heardOwnEdition = Tau.NONE;
 
+    /** The latest edition with which it had met this peer before this run, or never if it cannot tell. Null until it has said. */
+    @Nullable Tau metWith;
+
     boolean isChanged;
 
     // What is under way. What is stuck is only on disk.
@@ -174,6 +177,7 @@ public final class Link implements Neighbour {
             heardEdition = in.tau();
             // Format 11 ends here.
             heardOwnEdition = in.hasMore() ? in.tau() : Tau.NONE;
+            heardOwnEdition = heardOwnEdition.isNone() && heardEdition.isAtMost(edition) ? heardEdition : heardOwnEdition;
         }
     }
 
@@ -295,6 +299,11 @@ public final class Link implements Neighbour {
     /** Each of the two has taken all that the other had queued. */
     public boolean isLevel() {
         return isGreeted && entryCount == 0 && inbox.isEmpty() && heardUnsent == 0 && hasHeardHeader;
+    }
+
+    /** No earlier run of this peer has told the neighbour of an edition after this one. */
+    public Tau lastEditionTold() {
+        return metWith == null ? Tau.NEVER : metWith;
     }
 
     public long lastQueued() {

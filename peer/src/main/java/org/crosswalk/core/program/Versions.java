@@ -1,5 +1,7 @@
 package org.crosswalk.core.program;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -59,6 +61,9 @@ final class Versions {
     /** By number: the texts that had run when a mapping was dropped, until it is put back. */
     private final ListMultimap<Integer, Version> lastDropped = ArrayListMultimap.create();
 
+    /** By number: the editions that had retired one of its peers, which has been put back since. */
+    private final SetMultimap<Integer, Tau> retirements = HashMultimap.create();
+
     private int count;
 
     /** Takes the next edition, with the peers that the last did not have. Returns the peers whose mappings it changes. */
@@ -79,7 +84,7 @@ final class Versions {
         for (Ends ends : touched) {
             List<Mapping> written = List.copyOf(inForce.get(ends));
             if (joining.contains(ends.source) || joining.contains(ends.target)) {
-                written.forEach(mapping -> bridge(mapping, edition.stamp()));
+                written.forEach(this::bridge);
             }
             if (follow(requireNonNull(byEnds.get(ends)), written, edition.stamp(), edition.keepsRows())) {
                 changed.add(ends);
@@ -88,16 +93,14 @@ final class Versions {
         return changed;
     }
 
-    /** A peer that is put back recovers as after a lost disk. So its rows have no break, which would take the old values from under its holds. */
-    private void bridge(Mapping mapping, Tau stamp) {
-        List<Version> former = lastDropped.get(numbers.get(Name.of(mapping)));
-        if (!former.isEmpty()) {
-            Version last =
-                    former.stream().max(Comparator.comparing(Version::from)).orElseThrow();
-            former.set(
-                    former.indexOf(last),
-                    new Version(last.number(), last.mapping(), last.added(), last.from(), stamp, last.fate()));
-        }
+    /**
+     * A peer that is put back recovers as after a lost disk. A break in its rows would take the old values from under its holds, so they count
+     * as kept meanwhile. Nothing is sent that came and went in that time.
+     */
+    private void bridge(Mapping mapping) {
+        lastDropped.get(numbers.get(Name.of(mapping))).stream()
+                .max(Comparator.comparing(Version::from))
+                .ifPresent(last -> retirements.put(last.number(), last.until()));
     }
 
     /** A mapping that has only been renamed keeps its number too. */
@@ -215,7 +218,8 @@ final class Versions {
         List<List<Version>> all = Stream.<List<Version>>generate(() -> new ArrayList<>(1))
                 .limit(count)
                 .toList();
-        for (Version version : Iterables.concat(byEnds.values())) {
+        for (Version ran : Iterables.concat(byEnds.values())) {
+            Version version = ran.fate() == Fate.REPLACED && retirements.containsEntry(ran.number(), ran.until()) ? ran.ended(ran.until(), Fate.KEPT) : ran;
             all.get(version.number())
                     .add(
                             version.fate() == Fate.IN_FORCE

@@ -281,6 +281,9 @@ public final class Recovery {
             meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
         });
         SetAside.logThoseOfRetired(layers, clock);
+        if (!legacy.isWholeStore()) {
+            MissedEditions.logLateStart(layers, clock);
+        }
         meta.repair = clock.forRepair(delivery.wallMs());
         delivery.outboxes.begin(root());
         delivery.deposits.log().noteRepair(meta.repair);

@@ -55,7 +55,7 @@ public final class SetAside {
                         batch.put(Space.SET_ASIDE.key().number(feed).fixed64(number), entry(changes, Tau.NONE)));
     }
 
-    private static Encoder entry(List<Change> changes, Tau stamp) {
+    static Encoder entry(List<Change> changes, Tau stamp) {
         Encoder out = new Encoder().tau(Tau.NONE);
         return out.list(changes, change -> change.write(out, stamp));
     }

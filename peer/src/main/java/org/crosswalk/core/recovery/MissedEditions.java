@@ -1,0 +1,46 @@
+package org.crosswalk.core.recovery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.lineage.StampClock;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.value.Tau;
+
+/** An edition that no neighbour has ever met this peer with comes after all of its log, although a clock that was ahead has stamped some of that later. */
+final class MissedEditions {
+    private MissedEditions() {}
+
+    /** Once the log is back. So a new mapping sends nothing that had ended before. */
+    static void logLateStart(Layers layers, StampClock clock) {
+        Plan plan = layers.plan();
+        String self = plan.peerName(plan.self);
+        Tau told = layers.delivery().links.stream()
+                .filter(link -> !link.isClosed)
+                .map(Link::lastEditionTold)
+                .reduce(Tau::max)
+                .orElse(Tau.NEVER);
+        Tau missed = plan.atlas.numbers.versionsOf(plan.self).stream()
+                .filter(text -> !text.mapping().target().equals(self))
+                .flatMap(text -> Stream.of(text.from(), text.fate() == Fate.KEPT ? text.until() : Tau.NEVER))
+                .filter(told::isBefore)
+                .reduce(Tau.NEVER, Tau::min);
+        if (!missed.equals(Tau.NEVER) && hasLoggedAfter(missed, layers)) {
+            Tau start = Edition.stampAfter(layers.meta().clock);
+            layers.meta().clock = start.clock();
+            Tau stamp = clock.forEdition();
+            layers.batch().put(Space.LOG.key().tau(stamp), SetAside.entry(List.of(Change.lateStart(plan, missed, start)), stamp));
+        }
+    }
+
+    private static boolean hasLoggedAfter(Tau stamp, Layers layers) {
+        List<byte[]> first = new ArrayList<>(1);
+        layers.batch().scan(Space.LOG.key(), Space.LOG.key().tau(stamp), (key, _) -> !first.add(key));
+        return !first.isEmpty();
+    }
+}
