@@ -78,6 +78,18 @@ class ImpostorTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = ';', value = {"REAL; 2.25; true", "REAL; 2.75; false", "DECIMAL(4,1); 2.25; true", "DECIMAL(4,1); 2.5; false"})
+    void aFractionIsCheckedToo(String type, String grade, boolean isAgreed) {
+        String schema = SCHEMA.replace("grade INTEGER", "grade " + type);
+        agreed = network(schema, OTHERS + AGREED.replace("grade: i", "grade: 2.25"));
+        north = engine(agreed, "north");
+        Network souths = network(schema, OTHERS + AGREED.replace("grade: i", "grade: " + grade));
+
+        assertThat(isTaken(engine(souths, "south"), souths, "south")).isEqualTo(isAgreed);
+        assertThat(rows()).isEqualTo(isAgreed ? 1 : 0);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"INTEGER", "DECIMAL(4,1)", "REAL"})
     void aFormerConstantIsTakenAlsoInAWiderColumn(String type) {
         String former = OTHERS + AGREED.replace("grade: i", "grade: 5");

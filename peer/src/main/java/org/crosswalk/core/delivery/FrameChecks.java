@@ -1,5 +1,7 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.meaning.Binding;
+import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
@@ -109,6 +111,9 @@ final class FrameChecks {
         require(change.head != Plan.SCOUT || change.key.length < 2, "a row that no mapping gives");
         require(change.body.cells().length <= change.landing(plan).width, "a row that is wider than its table");
         require(change.head == Plan.SCOUT || heads.fits(change), "a value that its mapping does not write");
+        if (change.head == Plan.SCOUT && change.key.length == 0) {
+            binding(link, change);
+        }
         origin(link, change.tau);
         if (change.body.exists()) {
             origin(link, change.body.root());
@@ -118,6 +123,14 @@ final class FrameChecks {
                 origin(link, cell.author());
             }
         }
+    }
+
+    /** A neighbour only offers a value. Which id a code has, and which rows are one, this peer finds by itself. */
+    private void binding(Link link, Change change) {
+        require(heads.copiesFrom(link), "a value for a placeholder that its sender cannot have passed on");
+        require(
+                IntStream.range(0, Binding.WIDTH).allMatch(c -> c == Binding.OFFER || change.body.cell(c) == null),
+                "more than an offer for a placeholder");
     }
 
     /** Ranks go by the author of a value, and accepted deletes by the origin of the transaction. */

@@ -1,5 +1,8 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ final class HeadChecks {
 
     private final Plan plan;
     private final Map<Integer, Written> byHead = new HashMap<>();
+    private final Map<Integer, Boolean> copying = new HashMap<>();
 
     HeadChecks(Plan plan) {
         this.plan = plan;
@@ -36,12 +40,27 @@ final class HeadChecks {
         return false;
     }
 
+    /** Whether a mapping has ever copied a value of that peer's to this one. Only then can it have passed a placeholder on. */
+    boolean copiesFrom(Link link) {
+        return copying.computeIfAbsent(link.peer, _ -> plan.atlas.numbers.versionsOf(plan.self).stream()
+                .map(Version::mapping)
+                .filter(mapping -> mapping.source().equals(link.name))
+                .anyMatch(HeadChecks::copies));
+    }
+
+    private static boolean copies(Mapping mapping) {
+        return mapping.head().stream()
+                .flatMap(atom -> atom.terms().stream())
+                .anyMatch(term -> term.value() instanceof Expression.Variable(int slot)
+                        && mapping.body().stream().anyMatch(atom -> Atoms.slots(atom).contains(slot)));
+    }
+
     private Written written(int head) {
         List<Mapping.Atom> texts = plan.atlas.numbers.texts().get(head / Plan.HEADS - 1).stream()
                 .map(version -> version.mapping().head().get(head % Plan.HEADS))
                 .toList();
-        List<HeadConstant> constants = texts.getLast().terms().stream()
-                .flatMap(term -> HeadConstant.of(texts, term.column()).stream())
+        List<HeadConstant> constants = texts.stream().flatMap(atom -> atom.terms().stream()).map(Mapping.Term::column).distinct()
+                .flatMap(column -> HeadConstant.of(texts, column).stream())
                 .toList();
         return new Written(texts, constants);
     }

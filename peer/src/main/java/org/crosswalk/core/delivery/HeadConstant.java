@@ -1,5 +1,8 @@
 package org.crosswalk.core.delivery;
 
+import java.util.stream.IntStream;
+import java.math.RoundingMode;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,26 +19,31 @@ import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
 
 /**
- * A column for which each text of a head names a constant. Any of those may come at any time: a former one is sent late, sent again in a
+ * A column for which each text of a head that writes it names a constant. Any of those may come at any time: a former one is sent late, sent again in a
  * repair, or taken back.
  *
  * @param keyPlace its place in the key, or -1
  * @param widest the type in which values are compared, since the sender may have an edition that widens the column, or lack one
  */
 record HeadConstant(int column, int keyPlace, Type widest, Set<Value> values) {
-    /** Empty also for a fraction, which each width of the column may round differently. */
     static Optional<HeadConstant> of(List<Mapping.Atom> texts, int column) {
         Table table = texts.getLast().table();
         Type.Kind kind = table.columns().get(column).type().kind();
         Type widest = Type.of(kind.isNumeric() ? Type.Kind.REAL : kind);
         Set<Value> values = new HashSet<>();
         for (Mapping.Atom atom : texts) {
+            if (Atoms.term(atom, column) == null && !table.key().contains(column)) {
+                continue;
+            }
             if (!(Atoms.term(atom, column) instanceof Literal(Value named))) {
                 return Optional.empty();
             }
             Value value = widest.fitOrKeep(named);
             if (value instanceof Value.Real(double number) && number != Math.rint(number)) {
-                return Optional.empty();
+                // Each width that the column has had rounds it in its own way.
+                BigDecimal exact = named instanceof Value.Decimal(BigDecimal digits) ? digits : BigDecimal.valueOf(number);
+                IntStream.range(0, exact.scale())
+                        .forEach(scale -> values.add(new Value.Real(exact.setScale(scale, RoundingMode.HALF_UP).doubleValue())));
             }
             values.add(value);
         }

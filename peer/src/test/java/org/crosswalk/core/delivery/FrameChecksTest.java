@@ -41,7 +41,6 @@ class FrameChecksTest {
     }
 
     @Test
-    @ExpectedToFail("any neighbour may speak of any placeholder")
     void oneThatSendsNoRowsSpeaksOfNoPlaceholder() {
         byte[] body = withoutAMapping(List.of(), new Value.Placeholder(1, 1));
         assertThatThrownBy(() -> new FrameChecks(plan).message(south, body))
