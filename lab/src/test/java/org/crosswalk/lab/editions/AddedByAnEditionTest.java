@@ -8,7 +8,6 @@ import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new mapping brings, and what it must not send. */
 class AddedByAnEditionTest {

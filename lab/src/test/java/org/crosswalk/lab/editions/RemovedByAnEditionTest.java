@@ -10,7 +10,6 @@ import org.crosswalk.model.api.Step;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are kept, and rows that are dropped and must not leave any more. */
 class RemovedByAnEditionTest {

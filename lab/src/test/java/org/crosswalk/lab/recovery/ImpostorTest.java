@@ -78,7 +78,9 @@ class ImpostorTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = ';', value = {"REAL; 2.25; true", "REAL; 2.75; false", "DECIMAL(4,1); 2.25; true", "DECIMAL(4,1); 2.5; false"})
+    @CsvSource(
+            delimiter = ';',
+            value = {"REAL; 2.25; true", "REAL; 2.75; false", "DECIMAL(4,1); 2.25; true", "DECIMAL(4,1); 2.5; false"})
     void aFractionIsCheckedToo(String type, String grade, boolean isAgreed) {
         String schema = SCHEMA.replace("grade INTEGER", "grade " + type);
         agreed = network(schema, OTHERS + AGREED.replace("grade: i", "grade: 2.25"));

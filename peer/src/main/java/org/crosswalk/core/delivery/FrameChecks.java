@@ -1,11 +1,11 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.core.meaning.Binding;
-import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;

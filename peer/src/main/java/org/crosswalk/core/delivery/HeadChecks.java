@@ -1,15 +1,15 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.model.value.Expression;
-import org.crosswalk.core.program.Atoms;
-import org.crosswalk.core.program.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.program.Atoms;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Value;
 
 /** Says whether a change keeps to the columns and constants of the head that it names. */
@@ -42,24 +42,30 @@ final class HeadChecks {
 
     /** Whether a mapping has ever copied a value of that peer's to this one. Only then can it have passed a placeholder on. */
     boolean copiesFrom(Link link) {
-        return copying.computeIfAbsent(link.peer, _ -> plan.atlas.numbers.versionsOf(plan.self).stream()
-                .map(Version::mapping)
-                .filter(mapping -> mapping.source().equals(link.name))
-                .anyMatch(HeadChecks::copies));
+        return copying.computeIfAbsent(
+                link.peer,
+                _ -> plan.atlas.numbers.versionsOf(plan.self).stream()
+                        .map(Version::mapping)
+                        .filter(mapping -> mapping.source().equals(link.name))
+                        .anyMatch(HeadChecks::copies));
     }
 
     private static boolean copies(Mapping mapping) {
         return mapping.head().stream()
                 .flatMap(atom -> atom.terms().stream())
                 .anyMatch(term -> term.value() instanceof Expression.Variable(int slot)
-                        && mapping.body().stream().anyMatch(atom -> Atoms.slots(atom).contains(slot)));
+                        && mapping.body().stream()
+                                .anyMatch(atom -> Atoms.slots(atom).contains(slot)));
     }
 
     private Written written(int head) {
         List<Mapping.Atom> texts = plan.atlas.numbers.texts().get(head / Plan.HEADS - 1).stream()
                 .map(version -> version.mapping().head().get(head % Plan.HEADS))
                 .toList();
-        List<HeadConstant> constants = texts.stream().flatMap(atom -> atom.terms().stream()).map(Mapping.Term::column).distinct()
+        List<HeadConstant> constants = texts.stream()
+                .flatMap(atom -> atom.terms().stream())
+                .map(Mapping.Term::column)
+                .distinct()
                 .flatMap(column -> HeadConstant.of(texts, column).stream())
                 .toList();
         return new Written(texts, constants);

@@ -1,12 +1,12 @@
 package org.crosswalk.core.delivery;
 
-import java.util.stream.IntStream;
-import java.math.RoundingMode;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
@@ -41,9 +41,11 @@ record HeadConstant(int column, int keyPlace, Type widest, Set<Value> values) {
             Value value = widest.fitOrKeep(named);
             if (value instanceof Value.Real(double number) && number != Math.rint(number)) {
                 // Each width that the column has had rounds it in its own way.
-                BigDecimal exact = named instanceof Value.Decimal(BigDecimal digits) ? digits : BigDecimal.valueOf(number);
+                BigDecimal exact =
+                        named instanceof Value.Decimal(BigDecimal digits) ? digits : BigDecimal.valueOf(number);
                 IntStream.range(0, exact.scale())
-                        .forEach(scale -> values.add(new Value.Real(exact.setScale(scale, RoundingMode.HALF_UP).doubleValue())));
+                        .forEach(scale -> values.add(new Value.Real(
+                                exact.setScale(scale, RoundingMode.HALF_UP).doubleValue())));
             }
             values.add(value);
         }

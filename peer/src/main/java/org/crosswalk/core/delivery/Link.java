@@ -79,7 +79,8 @@ public final class Link implements Neighbour {
     Tau heardOwnEdition = Tau.NONE;
 
     /** The latest edition with which it had met this peer before this run, or never if it cannot tell. Null until it has said. */
-    @Nullable Tau metWith;
+    @Nullable
+    Tau metWith;
 
     boolean isChanged;
 
@@ -177,7 +178,8 @@ public final class Link implements Neighbour {
             heardEdition = in.tau();
             // Format 11 ends here.
             heardOwnEdition = in.hasMore() ? in.tau() : Tau.NONE;
-            heardOwnEdition = heardOwnEdition.isNone() && heardEdition.isAtMost(edition) ? heardEdition : heardOwnEdition;
+            heardOwnEdition =
+                    heardOwnEdition.isNone() && heardEdition.isAtMost(edition) ? heardEdition : heardOwnEdition;
         }
     }
 

@@ -1,14 +1,14 @@
 package org.crosswalk.core.program;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -219,7 +219,9 @@ final class Versions {
                 .limit(count)
                 .toList();
         for (Version ran : Iterables.concat(byEnds.values())) {
-            Version version = ran.fate() == Fate.REPLACED && retirements.containsEntry(ran.number(), ran.until()) ? ran.ended(ran.until(), Fate.KEPT) : ran;
+            Version version = ran.fate() == Fate.REPLACED && retirements.containsEntry(ran.number(), ran.until())
+                    ? ran.ended(ran.until(), Fate.KEPT)
+                    : ran;
             all.get(version.number())
                     .add(
                             version.fate() == Fate.IN_FORCE

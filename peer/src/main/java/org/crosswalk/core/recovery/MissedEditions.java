@@ -34,7 +34,10 @@ final class MissedEditions {
             Tau start = Edition.stampAfter(layers.meta().clock);
             layers.meta().clock = start.clock();
             Tau stamp = clock.forEdition();
-            layers.batch().put(Space.LOG.key().tau(stamp), SetAside.entry(List.of(Change.lateStart(plan, missed, start)), stamp));
+            layers.batch()
+                    .put(
+                            Space.LOG.key().tau(stamp),
+                            SetAside.entry(List.of(Change.lateStart(plan, missed, start)), stamp));
         }
     }
 

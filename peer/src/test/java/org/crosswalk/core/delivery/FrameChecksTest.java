@@ -18,7 +18,6 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrameChecksTest {
     private final Link south = new Link("south", 1, 0, false, false, Tau.NONE, null);
