@@ -10,8 +10,12 @@ A refused frame is sent again for ever, so a check that can refuse an honest one
 | check every cell, and the key only of a claim that gives a row | chosen. No refusal in the scenarios (2 seeds), `serial --changes 4 --seeds 150 --edits 100`, `faults --virtual 8`, `ConversionTest` and `RandomChangesTest` |
 
 Each column is checked by itself against all texts that the mapping has had, since a claim can go on saying a value of a former text.
-Numbers are compared as `REAL`, since a former text's constant is fitted to a column that has been widened since. Fractions are left out from caution; no failing case is known.
+Numbers are compared as `REAL`, since a former text's constant is fitted to a column that has been widened since. A fraction may come in each of its roundings. A column for which a former text had a variable is not checked, since that text's values can come at any time.
 A head without constants costs a loop over an empty list. That was not measured.
+
+## Placeholders
+A neighbour may only offer a value, and only if one of its mappings has ever copied a column here. The second core also wanted a row of the sender's to have named that placeholder, but such a sender can write that row.
+Asking whether the column can hold placeholders would refuse honest frames: that depends on editions further up, which the receiver need not have. For the same reason a laptop checks no origins.
 
 ## Origins
 Not restored. Two neighbours need only the last edition that changed a mapping between them. So after an edition adds `east -> south`, north may lack it, and south's honest frames in east's name look like forged ones.

@@ -22,16 +22,18 @@ An accepted change is judged again only if a row turns up that it had not met: o
 
 | edit | judged by |
 |---|---|
-| an update of a row that it was sent | the laptop, by that row. The campus accepts any state since the laptop was made, and after new ranks also a value that has lost by them |
-| a key or a `UNIQUE` value that another row has | that row as it is, since the laptop did not have it |
-| any edit of a row that it has entered | each state since it was last connected |
+| an edit of a row that it has | the laptop, by all that it has been sent, shown or not. The campus accepts each state since the two were last level, and after new ranks also a value that has lost by them |
+| a key or a `UNIQUE` value that another has | that row as it is, since the laptop did not have it |
 
-The last is a compromise. Such a row stays on the laptop when it leaves the filter, and telling the laptop why would send what no mapping selects. So its holder gets a 200, and then a refusal.
-The same bound was not taken for other rows: a connected laptop may not have been shown a change that waits for an absent peer, and its honest edit would be refused.
+A row that the laptop has entered stays on it when it leaves the filter, and the value that says so is not selected. So the row's speaker sends a tag of its key and of the condition that it fails, as it does for an open guard.
+That is queued, taken back and repeated like any claim, and needs no new frame. The same serves where the laptop shows a default, or ranks otherwise. At first the laptop was told nothing, and its holder got a 200 and then a refusal.
+
+The two are level when each has taken all that the other had queued. Clocks cannot say that, since frames carry none. But what comes from the laptop afterwards was made afterwards.
+A late change at the campus sets the mark back to its stamp. A new edition or a lost disk at either end sets it back to the start, so doubt never refuses an edit.
 
 ## What it costs
 
-A campus logs about 60 bytes for each row of a laptop's edit whose verdict depends on a row, and its neighbours keep that like any entry. That is an estimate from the encoding. It stores one record for each absence of a laptop.
+A campus logs about 60 bytes for each row of a laptop's edit whose verdict depends on a row, and its neighbours keep that like any entry. That is an estimate from the encoding. It also stores one record for each laptop.
 An entry counts as `on_one_disk` until it is deposited. If the disk is lost before that, the edit is judged afresh. A folder of format 11 logs its standing acceptances when it is first opened.
 
 ## What failed
@@ -42,9 +44,6 @@ An entry counts as `on_one_disk` until it is deposited. If the disk is lost befo
 
 ## What is left
 
-A person's ordinary edits are still checked edit by edit. One check after all of them would come too late, since a 409 before it would tell of hidden rows.
-
 A laptop may undo a correction that it had made after its row had left, since that is listed there as an orphan. It gives the campus its own value back, and the judge counts it as a change (seed 2957).
 
-At last `crosswalk-lab rights --seed 5000 --seeds 500` failed one seed, 5489, which is [open](bugs/what-is-still-open-in-rights.md). The run before it, of 1,000 seeds from 2000, had failed seven.
 The judge was narrowed on the way. It does not look at the columns of a row whose key a transaction frees, or while its laptop has a refusal. With a way back, the office changes no key.

@@ -4,6 +4,6 @@
 
 **Cause.** The filter keeps that news from the laptop, and its own row stays on it. So it never heard, and its leave never ended.
 
-**Fix.** For such a row the leave ends when the laptop is next connected (`Absences`). See [Verdicts on laptops](../verdicts-on-laptops.md).
+**Fix.** The campus tells it that the row has left (`UnmetRights`). See [Verdicts on laptops](../verdicts-on-laptops.md).
 
 **Test.** `RowsThatHaveLeftTest.notIfItHasEnteredThatRow` and `unlessItHasBeenOutOfTouchSince`.

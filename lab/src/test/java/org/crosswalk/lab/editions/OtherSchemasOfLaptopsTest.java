@@ -6,6 +6,9 @@ import java.util.Map;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherSchemasOfLaptopsTest {
     @Test
@@ -37,6 +40,71 @@ class OtherSchemasOfLaptopsTest {
         assertThat(net.held("pad")).isEmpty();
         assertThat(net.held("north")).map(Hold::transaction).containsExactly(withoutACourse);
         assertThat(net.rows("north", "exam")).isEqualTo("1 ada L1 A, 2 cy A1 C, 3 ada - -");
+    }
+
+    @Test
+    void soIsAUniqueRule() {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replace("DEFAULT 'new'", "DEFAULT 'new', UNIQUE (name, state)"),
+                1,
+                true,
+                Map.of(),
+                "write student(name)");
+
+        net.edit("north", "put student bo Law Ada c2 old");
+        net.edit("pad", "set student bo name Cy");
+
+        assertThat(net.held("pad")).isEmpty();
+        assertThat(net.rows("north", "student")).contains("bo Law Cy c2 old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read student(name)", "write student(name)", "write exam"})
+    void theDefaultThatItShowsInAColumnThatItLacksStaysThere(String right) {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), right);
+
+        net.edit("north", "put student bo Law Bo c2 NULL", "put exam 3 bo L1 A");
+
+        assertThat(net.rows("south", "student")).contains("bo Law Bo c2 -");
+    }
+
+    @Test
+    void itsNewKeyLosesNoColumnThatItLacks() {
+        assertThat(afterANewKey().rows("south", "exam")).contains("ada L1 B");
+    }
+
+    @Test
+    @ExpectedToFail("a new key enters the row anew, so it is refused")
+    void itCanCorrectAKeyAlthoughItLacksAColumn() {
+        assertThat(afterANewKey().rows("south", "exam")).contains("3 ada L1 B");
+    }
+
+    private static LimitedLaptop afterANewKey() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), "write exam(id, student, grade)");
+        net.submit("pad", "set exam 1 id 3");
+        net.cluster.runUntilQuiet();
+        return net;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReferenceThatIsNullLimitsNoRow(boolean goesByRights) {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replace("grade TEXT", "grade TEXT, partner TEXT REFERENCES student"),
+                1,
+                true,
+                goesByRights ? Map.of() : Map.of("student", "faculty = 'Law'"),
+                goesByRights
+                        ? new String[] {"write exam(grade)", "read student where faculty = 'Law'"}
+                        : new String[0]);
+        net.edit("north", "put exam 3 ada L1 C cy", "put exam 4 NULL L1 D", "put exam 5 ada L1 E ada");
+
+        net.edit("pad", "set exam 1 grade A", "set exam 5 grade A");
+        net.edit("north", "set exam 1 partner ada", "set exam 5 partner NULL");
+
+        assertThat(net.rows("pad", "exam").replaceAll("L1|\\D", "")).isEqualTo(goesByRights ? "145" : "15");
+        assertThat(net.rows("north", "exam")).startsWith("1 ada L1 A").endsWith("5 ada L1 A -");
+        assertThat(net.refused()).isEmpty();
     }
 
     @Test

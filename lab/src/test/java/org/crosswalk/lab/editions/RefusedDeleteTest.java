@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete that the campus accepts cannot be undone, so a refused transaction that has one needs another way out. */
 class RefusedDeleteTest {
@@ -39,12 +38,28 @@ class RefusedDeleteTest {
     }
 
     @Test
-    @ExpectedToFail("her new key updates the exam, whose insert stays refused")
     void alsoIfAnExamRefersToItOutsideItsKey() {
         net.edit("pad", "put student cy Law Other");
         net.edit("pad", "put exam 3 cy L1 A");
         net.edit("pad", "set student cy id dee");
         assertThat(net.rows("north", "exam")).endsWith("3 dee L1 A");
+        assertThat(net.refused()).isEmpty();
+    }
+
+    @Test
+    void thatExamKeepsItsCorrectionIfTheRefusalHasBeenLiftedMeanwhile() {
+        LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write student", "read exam");
+        net.edit("pad", "put student bo Law Bo");
+        net.edit("pad", "put exam 3 bo L1 A");
+        net.cluster.host("pad").setOffline(true);
+        net.allowAlso("write exam");
+        net.edit("north", "set exam 3 grade B");
+
+        net.edit("pad", "set student bo id dee");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+
+        assertThat(net.rows("south", "exam")).endsWith("3 dee L1 B");
     }
 
     private void assertThatAllIsAsBefore() {

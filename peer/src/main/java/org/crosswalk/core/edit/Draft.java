@@ -53,6 +53,8 @@ final class Draft {
 
     boolean isDeletedByAction;
     boolean isFilled;
+    /** It is logged as if it had moved, although it keeps its key. */
+    boolean isEnteredAnew;
     /** The references that are spelled by a name which the transaction gives to another row. They get their parents' ids instead. */
     final BitSet pinned = new BitSet();
     /** It is an own row that does not show. */
@@ -82,7 +84,7 @@ final class Draft {
 
     /** Whether it was there before, and has been given another key. */
     boolean isMoved() {
-        return base != null && hasTyped(rel.key) && !key().equals(base.at(rel.key));
+        return base != null && (isEnteredAnew || (hasTyped(rel.key) && !key().equals(base.at(rel.key))));
     }
 
     /** Whether it is another peer's row, and has a new key only because its parents have. It then keeps its author. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
@@ -22,6 +23,7 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,22 @@ final class Drafts {
             if (columns.of(values) instanceof Value[] some) {
                 places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2))
                         .add(draft);
+            }
+        }
+    }
+
+    /** A campus that has refused a row could not update it. So one that a cascade has changed is entered anew, as under a new key. */
+    void reenterRefused(Predicate<Tau> isRefused) {
+        for (Draft old : all()) {
+            if (!old.isDeleted
+                    && !old.cascaded.isEmpty()
+                    && !old.isMoved()
+                    && old.base instanceof Image base
+                    && base.own() != null
+                    && base.witnesses().stream()
+                            .allMatch(witness ->
+                                    isRefused.test(witness.claim().root().txn()))) {
+                old.isEnteredAnew = true;
             }
         }
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
@@ -21,6 +22,7 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +146,10 @@ public final class EditRunner {
                 }
             }
         }
+    }
+
+    void reenterRefused(Predicate<Tau> isRefused) {
+        drafts.reenterRefused(isRefused);
     }
 
     private Columns key(Rel rel) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ public final class Editor implements VisibleRows {
     /** Those that are known only once the changes are applied, and once they show. */
     private Supplier<Stream<RowEffect>> appliedEffects = Stream::of, shownEffects = Stream::of;
 
+    private Predicate<Tau> isRefused = _ -> false;
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -86,6 +88,11 @@ public final class Editor implements VisibleRows {
         permission = new Permission(rights);
         sheet.limitTo(permission);
         return (table, key) -> rights.of(table).masked(get(table, key));
+    }
+
+    /** At a laptop: says which of its transactions its campus has refused. */
+    public void noteRefused(Predicate<Tau> refused) {
+        isRefused = refused;
     }
 
     /** Before the first edit. It names all the expects whose rows have been deleted, whether or not others have their keys now. */
@@ -137,6 +144,7 @@ public final class Editor implements VisibleRows {
             return changes;
         }
         sheet.finish(expects);
+        sheet.reenterRefused(isRefused);
         SideEffects besides = new SideEffects(plan, constraints, visibility, new Tables(plan, rows.present()), sheet);
         permission.toCauseAll(besides::foreseen);
         shownEffects = besides::shown;

@@ -51,6 +51,7 @@ final class Attempt {
         this.visibility = visibility;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
+        editor.noteRefused(refusals::has);
         arrival = new Arrival(core.gate, visibility, replay, stamp, Arrival.Kind.OWN, 0);
     }
 

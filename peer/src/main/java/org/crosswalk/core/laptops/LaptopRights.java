@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.holds.UnsentColumns;
 import org.crosswalk.core.edit.UndoEffects;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
@@ -119,6 +120,19 @@ final class LaptopRights {
                                 reference.columns().stream().map(cells::get).toList(),
                                 past,
                                 shown));
+    }
+
+    /** At the laptop: whether a change ends a row of its campus that has cells which the laptop lacks, and so could not enter under a new key. */
+    boolean endsUnsentCells(Change change, Tables shown) {
+        Rel rel = change.rel;
+        String name = plan.peerName(laptop);
+        return change.kind == State.ERASE
+                && shown.row(rel, change.row) instanceof Image row
+                && row.own() == null
+                && plan.network.neighbours(name).stream()
+                        .anyMatch(campus -> plan.network.peer(campus).trust().acceptsDeletes(rel.table.name(), name))
+                && rel.table.keptColumns().stream()
+                        .anyMatch(c -> new UnsentColumns(plan, rel.table).has(row.values(), c));
     }
 
     private boolean hasLeft(Rel rel, List<Integer> columns, List<Value> values, Past past, Tables shown) {
@@ -426,8 +440,8 @@ final class LaptopRights {
                         .allMatch(rival -> mayMeet(rival, at(before, rel.table.key()), cells, past));
     }
 
-    private static Stream<Image> rivalsByUnique(Rel rel, Value[] row, Map<Integer, Value> cells, Past past) {
-        return rel.table.uniques().stream()
+    private Stream<Image> rivalsByUnique(Rel rel, Value[] row, Map<Integer, Value> cells, Past past) {
+        return limit(rel).uniques().stream()
                 .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
                 .flatMap(unique -> past.rows(rel, unique, at(row, unique)).stream());
     }
@@ -455,6 +469,9 @@ final class LaptopRights {
                     Rel parent = plan.rel(reference.parent());
                     if (isWhole(parent, new HashSet<>())) {
                         return true;
+                    }
+                    if (at(row, reference.columns()).contains(Value.NULL)) {
+                        return mayLack || plan.self == laptop || takenAlong.isSelected(rel, row, past);
                     }
                     Function<Past, Stream<Image>> versions =
                             then -> then.versions(parent, reference.parentColumns(), at(row, reference.columns()));

@@ -1,6 +1,8 @@
 package org.crosswalk.core.laptops;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Refusals;
 import org.crosswalk.core.edit.UndoEffects;
@@ -34,13 +36,29 @@ public final class OwnEdits {
 
     /** Before it is applied. Null if nothing speaks against it. */
     public Outcome.@Nullable Refused checkBefore(Tables shown) {
-        return rights instanceof LaptopRights own
-                ? refusal(changes.stream()
-                        .filter(change -> !own.alwaysAllows(change)
-                                && (own.usesRowThatHasLeft(change, past.apart(), shown)
-                                        || !own.allows(change, past.apart())))
-                        .map(change -> change.rel))
-                : null;
+        if (!(rights instanceof LaptopRights own)) {
+            return null;
+        }
+        Outcome.Refused refusal = refusal(changes.stream()
+                .filter(change -> !own.alwaysAllows(change)
+                        && (own.usesRowThatHasLeft(change, past.apart(), shown) || !own.allows(change, past.apart())))
+                .map(change -> change.rel));
+        return refusal != null ? refusal : checkNewKeys(own, shown);
+    }
+
+    private Outcome.@Nullable Refused checkNewKeys(LaptopRights own, Tables shown) {
+        Set<Integer> entering = changes.stream()
+                .filter(change -> change.kind == State.START)
+                .map(change -> change.edit)
+                .collect(Collectors.toSet());
+        return changes.stream()
+                .filter(change -> entering.contains(change.edit) && own.endsUnsentCells(change, shown))
+                .findFirst()
+                .map(change -> new Outcome.Refused(
+                        ForbiddenException.CODE,
+                        "this laptop lacks columns of " + change.rel.table.title()
+                                + ", which a new key would lose; change the key at its campus"))
+                .orElse(null);
     }
 
     /** What an undo does is known only once it is applied. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.crosswalk.core.admission.holds.UnsentColumns;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.model.network.Network;
@@ -30,6 +31,7 @@ record TableLimit(
         TableRights rights,
         List<Table.ForeignKey> foreignKeys,
         List<Table.ForeignKey> references,
+        List<List<Integer>> uniques,
         SetMultimap<Integer, Value> defaults) {
 
     /** A foreign key counts only if the table had it when it came under the rights. The laptop's mappings know no later one. */
@@ -54,7 +56,12 @@ record TableLimit(
                         .forEach(c -> defaults.put(c, ofLaptop.columns().get(c).defaultValue()));
             }
         }
-        return new TableLimit(new TableRights(table, List.copyOf(rights)), foreignKeys, references, defaults);
+        return new TableLimit(
+                new TableRights(table, List.copyOf(rights)),
+                foreignKeys,
+                references,
+                new UnsentColumns(plan, table).knownUniques(),
+                defaults);
     }
 
     static @Nullable Map<String, List<Right>> may(Network edition, String peer) {

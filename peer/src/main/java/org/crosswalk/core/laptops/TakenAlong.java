@@ -71,11 +71,17 @@ final class TakenAlong {
         Set<Long> readInVain = new HashSet<>();
         boolean has = past.versions(rel, columns, values)
                 .anyMatch(row -> byHead.get(rel.table.name()).stream()
-                        .anyMatch(mapping -> new Join(mapping, readInVain).gives(row, past)));
+                        .anyMatch(mapping -> new Join(mapping, readInVain).gives(rel, row.values(), past)));
         if (!has) {
             past.topics.addAll(readInVain);
         }
         return has;
+    }
+
+    /** Whether a mapping to the laptop selects a row of any table. */
+    boolean isSelected(Rel rel, Value[] row, Past past) {
+        return byHead.get(rel.table.name()).stream()
+                .anyMatch(mapping -> new Join(mapping, past.topics).gives(rel, row, past));
     }
 
     /** A match depends only on its own rows, and so leaves only their topics. */
@@ -89,9 +95,9 @@ final class TakenAlong {
         }
 
         /** A mapping that makes such rows of other tables may give any. */
-        boolean gives(Image row, Past past) {
+        boolean gives(Rel rel, Value[] row, Past past) {
             List<Mapping.Atom> own = mapping.body().stream()
-                    .filter(atom -> atom.table().name().equals(row.rel().table.name()))
+                    .filter(atom -> atom.table().name().equals(rel.table.name()))
                     .limit(1)
                     .toList();
             return own.isEmpty()
@@ -103,13 +109,12 @@ final class TakenAlong {
                             past);
         }
 
-        private boolean matches(Mapping.Atom atom, Image row, List<Mapping.Atom> open, Value[] known, Past past) {
+        private boolean matches(Mapping.Atom atom, Value[] row, List<Mapping.Atom> open, Value[] known, Past past) {
             Value[] slots = known.clone();
             for (Mapping.Term term : atom.terms()) {
-                Value value = row.values()[term.column()];
+                Value value = row[term.column()];
                 if (valueOf(term, slots) instanceof Value wanted) {
-                    if (!row.rel()
-                            .table
+                    if (!atom.table()
                             .columns()
                             .get(term.column())
                             .type()
@@ -138,7 +143,12 @@ final class TakenAlong {
                         .findFirst();
                 if (columns.isPresent()) {
                     List<Value> values = columns.get().stream().map(bound::get).toList();
-                    return anyRow(rel, columns.get(), values, past, (row, own) -> matches(atom, row, open, slots, own));
+                    return anyRow(
+                            rel,
+                            columns.get(),
+                            values,
+                            past,
+                            (row, own) -> matches(atom, row.values(), open, slots, own));
                 }
             }
             return !open.isEmpty()

@@ -90,6 +90,7 @@ final class News {
                 speaker.observer.empties(target, result.cause());
             }
             boolean mayReturn = cell.kind() != Cell.Kind.NULL
+                    && !(speaker.plan.isLimited && cell.isFiller())
                     && isKept(cell, formula)
                     && !repeatsName(cell, formula)
                     && (cell.isInsert() || !destination.isOnlyRenamed(formula));

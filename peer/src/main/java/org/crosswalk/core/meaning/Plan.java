@@ -56,6 +56,9 @@ public final class Plan {
     public final Rel openGuards;
 
     public final UnmetRights unmetRights;
+    /** This peer is a laptop with rights. A default that it shows for a column which it is not sent does not go back. */
+    final boolean isLimited;
+
     public final Rel keyedEdits;
     /** The bindings by each value that they have ever been offered. */
     public final Access byBoundValue;
@@ -127,6 +130,7 @@ public final class Plan {
         ever = new Rules(self, rels.size());
         wiring.all.forEach(ever::add);
         timetable = new Timetable(wiring, self, rels.size());
+        isLimited = network.peer(name).trust().may() != null;
         unmetRights = new UnmetRights(this);
     }
 

@@ -2,6 +2,7 @@ package org.crosswalk.host.definition;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,8 @@ import org.crosswalk.model.network.Table;
  * other parents that it refers to, and no more of their tables.
  */
 final class LaptopMappings {
+    private static final int MOST_BODIES = 1_024;
+
     private final Peer campus;
     private final String laptop;
     private final Map<String, String> filters = new HashMap<>();
@@ -106,8 +109,8 @@ final class LaptopMappings {
     }
 
     /** Each right has a mapping, since it may give other columns of other rows. */
-    private String gets(Table table, List<String> row, List<String> body) {
-        String name = laptop + "_gets_" + table.name();
+    private String gets(Table table, List<String> row, List<String> body, int choice) {
+        String name = laptop + "_gets_" + table.name() + (choice == 0 ? "" : "_null" + choice);
         List<Grant> own = goesByRights ? grants(table) : List.of();
         StringBuilder text = new StringBuilder();
         for (int i = 0; i < own.size(); i++) {
@@ -131,13 +134,15 @@ final class LaptopMappings {
             List<String> row = row(table);
             String here = atom(campus.name(), table, row);
             String there = atom(laptop, table, row);
-            List<String> body = new ArrayList<>(List.of(here));
-            select(table, row, List.of(table.name()), body);
-            if (goes(table, takenAlong)) {
-                text.append(gets(table, row, body));
-            }
-            if (isSelected(table)) {
-                addParents(table, row, body, takenAlong, text);
+            List<List<String>> bodies = select(table, row, List.of(table.name()));
+            for (int choice = 0; choice < bodies.size(); choice++) {
+                List<String> body = joined(here, bodies.get(choice));
+                if (goes(table, takenAlong)) {
+                    text.append(gets(table, row, body, choice));
+                }
+                if (isSelected(table)) {
+                    addParents(table, row, body, takenAlong, text);
+                }
             }
             text.append(mapping(laptop + "_sends_" + table.name(), List.of(there), here));
         }
@@ -173,11 +178,13 @@ final class LaptopMappings {
         }
     }
 
-    private void select(Table table, List<String> row, List<String> path, List<String> body) {
-        String filter = filters.get(table.name());
-        if (filter != null) {
-            body.add("(" + inVariables(filter, table, row) + ")");
+    /** What a row has to meet. There is a body for each choice of the references that are NULL, since such a one joins with no parent. */
+    private List<List<String>> select(Table table, List<String> row, List<String> path) {
+        List<List<List<String>>> parts = new ArrayList<>();
+        if (filters.get(table.name()) instanceof String filter) {
+            parts.add(List.of(List.of("(" + inVariables(filter, table, row) + ")")));
         }
+        List<String> ofNoParent = new ArrayList<>();
         for (Table.ForeignKey key : table.foreignKeys()) {
             Table parent = table(key.parent());
             if (!isFiltered(parent)) {
@@ -188,13 +195,35 @@ final class LaptopMappings {
                         "the rows of %s refer to each other, so a filter could part them".formatted(parent.name()));
             }
             List<String> parentRow = parentRow(key, row);
-            body.add(atom(campus.name(), parent, parentRow));
-            select(
-                    parent,
-                    parentRow,
-                    Stream.concat(path.stream(), Stream.of(parent.name())).toList(),
-                    body);
+            List<List<String>> ways = new ArrayList<>();
+            select(parent, parentRow, joined(parent.name(), path))
+                    .forEach(above -> ways.add(joined(atom(campus.name(), parent, parentRow), above)));
+            List<String> nulls = key.columns().stream()
+                    .filter(c ->
+                            !table.columns().get(c).notNull() && !table.key().contains(c))
+                    .map(c -> row.get(c) + " IS NULL")
+                    .toList();
+            if (!nulls.isEmpty()) {
+                ofNoParent.add("(" + String.join(" OR ", nulls) + ")");
+                ways.add(List.of(ofNoParent.getLast()));
+            }
+            parts.add(ways);
         }
+        if (parts.stream().mapToDouble(List::size).reduce(1, (some, more) -> some * more) > MOST_BODIES) {
+            throw new IllegalArgumentException(
+                    "%s has so many references that may be NULL to limited tables that it would need over %d mappings"
+                            .formatted(table.name(), MOST_BODIES));
+        }
+        // A row with no parent at all goes only by a right or a filter of its own.
+        return Lists.cartesianProduct(parts).stream()
+                .map(choice -> choice.stream().flatMap(List::stream).toList())
+                .filter(body ->
+                        body.isEmpty() || (goesByRights && !grants(table).isEmpty()) || !body.equals(ofNoParent))
+                .toList();
+    }
+
+    private static List<String> joined(String first, List<String> rest) {
+        return Stream.concat(Stream.of(first), rest.stream()).toList();
     }
 
     private List<String> parentRow(Table.ForeignKey key, List<String> childRow) {

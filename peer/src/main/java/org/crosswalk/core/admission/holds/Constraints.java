@@ -75,9 +75,10 @@ public final class Constraints {
         this.rows = rows;
         this.visibility = visibility;
         for (Rel rel : plan.rels) {
-            List<Columns> uniques = rel.table.uniques().stream()
-                    .map(unique -> columns(rel, unique, 0))
-                    .toList();
+            List<Columns> uniques = new UnsentColumns(plan, rel.table)
+                    .knownUniques().stream()
+                            .map(unique -> columns(rel, unique, 0))
+                            .toList();
             rules.add(new Rules(
                     columns(rel, rel.table.key(), 0),
                     uniques,

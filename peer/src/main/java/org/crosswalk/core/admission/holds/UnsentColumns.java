@@ -7,17 +7,41 @@ import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
-/** The cells of a row that a limited laptop has no right to. Only its campus can tell whether they keep a CHECK. */
-record UnsentColumns(Plan plan, Table table) {
-    boolean has(Value[] row, int column) {
+/** The cells of a table that a limited laptop has no right to, and is not sent. Only its campus can tell whether they keep a rule. */
+public record UnsentColumns(Plan plan, Table table) {
+    public boolean has(Value[] row, int column) {
+        return rights() instanceof TableRights rights && !rights.reads(row, column) && isLeftOut(column);
+    }
+
+    /** The UNIQUE rules that this peer can test. A default would stand in for what it lacks, and clash. */
+    public List<List<Integer>> knownUniques() {
+        return rights() instanceof TableRights rights
+                ? table.uniques().stream()
+                        .filter(unique -> unique.stream()
+                                .allMatch(c -> rights.readsByKey(List.of(), c)
+                                        || !isLeftOut(c)
+                                        || !table.columns()
+                                                .get(c)
+                                                .defaultValue()
+                                                .isReal()))
+                        .toList()
+                : table.uniques();
+    }
+
+    private @Nullable TableRights rights() {
+        return plan.network.peer(plan.peerName(plan.self)).trust().may() instanceof Map<String, List<Right>> may
+                ? new TableRights(table, may.getOrDefault(table.name(), List.of()))
+                : null;
+    }
+
+    private boolean isLeftOut(int column) {
         String self = plan.peerName(plan.self);
-        return plan.network.peer(self).trust().may() instanceof Map<String, List<Right>> may
-                && !new TableRights(table, may.getOrDefault(table.name(), List.of())).reads(row, column)
-                && plan.network.mappingsOf(self).stream()
-                        .filter(mapping -> mapping.target().equals(self))
-                        .flatMap(mapping -> mapping.head().stream())
-                        .filter(head -> head.table().name().equals(table.name()))
-                        .anyMatch(head -> head.terms().stream().noneMatch(term -> term.column() == column));
+        return plan.network.mappingsOf(self).stream()
+                .filter(mapping -> mapping.target().equals(self))
+                .flatMap(mapping -> mapping.head().stream())
+                .filter(head -> head.table().name().equals(table.name()))
+                .anyMatch(head -> head.terms().stream().noneMatch(term -> term.column() == column));
     }
 }

@@ -1,0 +1,10 @@
+# A recovery ran a new mapping over the past
+
+**Found by** reading. A source whose clock was ahead lost its disk before it had the edition, and then sent former values.
+
+**Cause.** The log does not say which of its stamps were drawn before an edition was taken.
+
+**Fix.** Each neighbour's hello names the last edition with which it has met the peer. Later ones start after the whole log (`MissedEditions`).
+If a neighbour has lost its disk too or is not heard, or the recovery is begun a second time, nobody knows that, and the stamps decide.
+
+**Test.** `AddedByAnEditionTest.norIfItLosesItsDiskBeforeItHasTheEdition`.
