@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.TransactionId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delete that the campus accepts cannot be undone, so a refused transaction that has one needs another way out. */
 class RefusedDeleteTest {
@@ -18,6 +22,36 @@ class RefusedDeleteTest {
         assertThat(net.refused()).containsExactly(refused);
         net.edit("pad", "set exam 2 id 1");
         assertThatAllIsAsBefore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "3"})
+    void orUndoneIfTheCampusAcceptsNoDeletes(String exam) {
+        net.redefine("accept_deletes = [\"pad\"]", "");
+        net.edit("pad", "put exam 3 ada L1 F");
+        List<String> before = net.all("north");
+        String refused = net.edit("pad", "set exam " + exam + " id 2");
+
+        net.edit("pad", "undo " + refused);
+
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.all("north")).isEqualTo(before);
+    }
+
+    @Test
+    void itsReceiptSaysSoAfterItHasLeftTheList() {
+        String refused = net.edit("pad", "put exam 2 ada L2 A");
+        net.edit("pad", "delete exam 2");
+
+        var search = net.cluster
+                .host("north")
+                .engine()
+                .receipt(TransactionId.parse(refused).orElseThrow(), List.of());
+        while (search.advance()) {}
+
+        assertThat(search.result().orElseThrow().hold())
+                .extracting(Hold::reason)
+                .isEqualTo("forbidden");
     }
 
     @Test

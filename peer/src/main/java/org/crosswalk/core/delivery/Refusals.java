@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
@@ -19,6 +20,7 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions of a laptop that its campus has refused. Both list them among their holds: the campus tells, and the laptop stores that. */
 public final class Refusals {
@@ -32,6 +34,7 @@ public final class Refusals {
     private final NavigableMap<Tau, Refusal> all = new TreeMap<>();
     private final Map<Integer, Link> laptops = new HashMap<>();
     private final Set<Integer> untold = new TreeSet<>();
+    private Predicate<Tau> isRefused = _ -> false;
 
     Refusals(Plan plan, Batch batch, List<Link> links) {
         this.plan = plan;
@@ -51,7 +54,9 @@ public final class Refusals {
         return in.list(() -> new Refusal(in.tau(), in.text(), in.values()));
     }
 
-    public void keepTelling(Link laptop) {
+    /** @param refused also says so of those that are no longer listed */
+    public void keepTelling(Link laptop, Predicate<Tau> refused) {
+        isRefused = refused;
         laptops.put(laptop.peer, laptop);
     }
 
@@ -113,6 +118,11 @@ public final class Refusals {
         all.tailMap(after, false).values().stream().limit(limit).forEach(one -> holds.put(one.txn, hold(one)));
     }
 
+    /** At the campus. Null unless it has refused the transaction, which stays so when later edits take it off the list. */
+    public @Nullable Hold of(Tau txn) {
+        return !isRefused.test(txn) ? null : hold(all.getOrDefault(txn, new Refusal(txn, "", List.of())));
+    }
+
     /** A fill is of no table. */
     private Hold hold(Refusal refusal) {
         Optional<Table> table = plan.tables.stream()
@@ -128,7 +138,10 @@ public final class Refusals {
                                 campus,
                                 plan.peerName(refusal.txn.origin()),
                                 table.map(one -> one.describe(one.key(), refusal.key))
-                                        .orElse("a placeholder")),
+                                        .orElse(
+                                                has(refusal.txn)
+                                                        ? "a placeholder"
+                                                        : "a row that it has edited again since")),
                 table.orElse(plan.tables.getFirst().table),
                 table.isPresent() ? refusal.key : List.of(),
                 refusal.txn.sortable());

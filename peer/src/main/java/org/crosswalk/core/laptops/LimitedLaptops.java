@@ -84,7 +84,7 @@ public final class LimitedLaptops implements Replay.Screen {
         int peer = laptop.link.peer;
         byPeer.put(peer, laptop);
         byFeed.put(laptop.link.eventFeed(), laptop);
-        refusals.keepTelling(laptop.link);
+        refusals.keepTelling(laptop.link, refused::contains);
         sent.forbidden(peer).stream().filter(Place::isEdit).forEach(place -> refused.add(place.at()));
         if (!laptop.contact.wasEverNoted()) {
             keepVerdictsOfFormatEleven(laptop);
@@ -369,7 +369,17 @@ public final class LimitedLaptops implements Replay.Screen {
                 .filter(other -> other.at().isAfter(place.at()) && other.isEdit())
                 .flatMap(other -> changesAt(other).stream())
                 .toList();
-        return changesAt(place).stream().anyMatch(change -> !isReplaced(change, later));
+        return changesAt(place).stream()
+                .anyMatch(change -> !isReplaced(change, later) && !isIgnored(change, place.laptop()));
+    }
+
+    /** Nothing tells of the undo of a delete that this peer would not have accepted. */
+    private boolean isIgnored(Change change, int laptop) {
+        return change.kind == State.ERASE
+                && !plan.network
+                        .peer(plan.peerName(plan.self))
+                        .trust()
+                        .acceptsDeletes(change.rel.table.name(), plan.peerName(laptop));
     }
 
     private static boolean isReplaced(Change change, List<Change> later) {

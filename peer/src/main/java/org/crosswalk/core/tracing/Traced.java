@@ -48,10 +48,7 @@ public record Traced(
         SortedMap<Tau, Hold> first = new TreeMap<>();
         holds.list(txn.previous(), 1, first);
         gate.list(txn.previous(), 1, first);
-        if (txn.origin() != plan.self) {
-            delivery.refusals.list(txn.previous(), 1, first);
-        }
-        return first.get(txn);
+        return delivery.refusals.of(txn) instanceof Hold refusal ? refusal : first.get(txn);
     }
 
     /** The transaction with which an event that does not show is held, or is still arriving. */
