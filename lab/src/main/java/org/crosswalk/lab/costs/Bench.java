@@ -2,7 +2,10 @@ package org.crosswalk.lab.costs;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import java.util.function.ToLongBiFunction;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
@@ -27,7 +30,7 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
-/** Engines in one thread, on stores that count. All take their turns together every 10 virtual milliseconds, and frames take no time. */
+/** Engines in one thread, on stores that count. All take their turns together every 10 virtual milliseconds, and frames take no time unless they {@link #lag}. */
 public final class Bench {
     private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final long TICK_MS = 10;
@@ -41,9 +44,12 @@ public final class Bench {
     private final Map<String, CountingStore> stores = new HashMap<>();
     private final Map<String, Long> wakeAtMs = new TreeMap<>();
     private final Map<Long, Consumer<Outcome>> clients = new HashMap<>();
+    private final Multimap<Long, Runnable> arrivals = ArrayListMultimap.create();
+    private ToLongBiFunction<String, String> lagMs = (_, _) -> 0;
     private Network network;
     private Costs costs = new Costs();
     private long nowMs;
+    private long ticks;
     /** For requests and connections. */
     private long lastNumber;
 
@@ -97,6 +103,11 @@ public final class Bench {
         }
     }
 
+    /** From now on a frame takes so long from its sender to its receiver. Call it while none is under way. */
+    public void lag(ToLongBiFunction<String, String> ms) {
+        lagMs = ms;
+    }
+
     public void wake(String name) {
         wakeAtMs.put(name, 0L);
     }
@@ -107,7 +118,7 @@ public final class Bench {
         wake(name);
     }
 
-    /** Returns whether anybody had a turn. */
+    /** Returns whether anybody had a turn, or a frame was under way. */
     public boolean tick() {
         nowMs += TICK_MS;
         Map<String, List<Ready.Frame>> sent = new LinkedHashMap<>();
@@ -115,8 +126,11 @@ public final class Bench {
                 List.copyOf(Maps.filterValues(wakeAtMs, atMs -> atMs <= nowMs).keySet())) {
             sent.put(name, turn(name).frames());
         }
-        sent.forEach((name, frames) -> frames.forEach(frame -> deliver(name, frame)));
-        return !sent.isEmpty();
+        sent.forEach((name, frames) -> frames.forEach(frame ->
+                arrivals.put(ticks + lagMs.applyAsLong(name, frame.neighbour()) / TICK_MS, () -> deliver(name, frame))));
+        boolean isAtWork = !sent.isEmpty() || !arrivals.isEmpty();
+        arrivals.removeAll(ticks++).forEach(Runnable::run);
+        return isAtWork;
     }
 
     public void settle() {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.host.definition.Sources;
@@ -56,6 +58,9 @@ public final class CountCommand implements Callable<Integer> {
     @Option(names = "--laptops", paramLabel = "N", description = "Examiners' laptops to add, which come, edit and go.")
     private int laptops;
 
+    @Option(names = "--lag", paramLabel = "MS", description = "Each link delays its frames by up to so long, as a busy peer does.")
+    private int lagMs;
+
     @Option(names = "--changes", description = "Then count what changes of the definition cost.")
     private boolean countsChanges;
 
@@ -82,6 +87,7 @@ public final class CountCommand implements Callable<Integer> {
                 registers, examiners, network, bench, spec.commandLine().getOut());
         run.load(loadStudents);
         long differences = run.check();
+        bench.lag((from, to) -> new SplittableRandom(Objects.hash(seed, from, to)).nextInt(lagMs + 1));
         run.work(rate, seconds);
         run.reportHeap();
         differences += run.check();

@@ -97,6 +97,7 @@ final class CountedWeek {
             }
         }
         examiners.setOnline(bench, true);
+        out.println("at rest " + (bench.nowMs() - startMs - seconds * 1000L) + " virtual ms after the load");
         report("running");
     }
 
