@@ -61,7 +61,8 @@ record Derivation(
                 && alone(row.rel(), cells) instanceof Image alone) {
             cells = alone.cells().get(spot.column());
         }
-        if (cells.size() > 1 && !target.choosers.get(spot.atom()).isEmpty()) {
+        // A name is read like a key: whoever repeats it changes nothing in what the row gives.
+        if (cells.size() > 1 && (row.rel().isName(spot.column()) || !target.choosers.get(spot.atom()).isEmpty())) {
             cells = new ArrayList<>(cells);
             cells.addFirst(row.face(spot.column()));
         }

@@ -81,6 +81,10 @@ final class LargeStep {
         return preview.has(write.id());
     }
 
+    boolean hasAnyOf(List<PendingWrite> some) {
+        return some.stream().anyMatch(this::has);
+    }
+
     /** Whether it has none but these. */
     boolean isAmong(List<PendingWrite> all) {
         return all.stream().filter(this::has).count() == writes;

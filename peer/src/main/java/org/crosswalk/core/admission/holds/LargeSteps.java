@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,15 +58,18 @@ final class LargeSteps {
     /** Whether these writes are large, or their step has been begun. */
     boolean concern(List<PendingWrite> writes) {
         return weight(writes) >= limits.rowsOfLargeStep()
-                || (!byWave.isEmpty() && writes.stream().anyMatch(write -> byWave.containsKey(write.wave())));
+                || byWave.values().stream().anyMatch(step -> step.hasAnyOf(writes));
     }
 
     /** The step of these writes. Null if it has a fault. */
     @Nullable
     PreparedStep finish(List<PendingWrite> writes) {
         LargeStep step = null;
-        for (int i = 0; i < writes.size() && !byWave.isEmpty(); i++) {
-            if (byWave.remove(writes.get(i).wave()) instanceof LargeStep begun) {
+        // A step may have the writes of several waves, and none may outlast the showing of any of them.
+        for (Iterator<LargeStep> all = byWave.values().iterator(); all.hasNext(); ) {
+            LargeStep begun = all.next();
+            if (begun.hasAnyOf(writes)) {
+                all.remove();
                 if (step == null && begun.isAmong(writes)) {
                     step = begun;
                 } else {
