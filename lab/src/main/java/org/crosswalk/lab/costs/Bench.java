@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
-import java.util.function.ToLongBiFunction;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.engine.PeerEngine;
@@ -126,8 +126,8 @@ public final class Bench {
                 List.copyOf(Maps.filterValues(wakeAtMs, atMs -> atMs <= nowMs).keySet())) {
             sent.put(name, turn(name).frames());
         }
-        sent.forEach((name, frames) -> frames.forEach(frame ->
-                arrivals.put(ticks + lagMs.applyAsLong(name, frame.neighbour()) / TICK_MS, () -> deliver(name, frame))));
+        sent.forEach((name, frames) -> frames.forEach(frame -> arrivals.put(
+                ticks + lagMs.applyAsLong(name, frame.neighbour()) / TICK_MS, () -> deliver(name, frame))));
         boolean isAtWork = !sent.isEmpty() || !arrivals.isEmpty();
         arrivals.removeAll(ticks++).forEach(Runnable::run);
         return isAtWork;

@@ -58,7 +58,10 @@ public final class CountCommand implements Callable<Integer> {
     @Option(names = "--laptops", paramLabel = "N", description = "Examiners' laptops to add, which come, edit and go.")
     private int laptops;
 
-    @Option(names = "--lag", paramLabel = "MS", description = "Each link delays its frames by up to so long, as a busy peer does.")
+    @Option(
+            names = "--lag",
+            paramLabel = "MS",
+            description = "Each link delays its frames by up to so long, as a busy peer does.")
     private int lagMs;
 
     @Option(names = "--changes", description = "Then count what changes of the definition cost.")

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.collect.Range;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -133,6 +134,9 @@ final class Flight {
             } else if (last != EXCUSED) {
                 lane.record(effect, last - answeredNanos, last - dueNanos);
                 lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
+                if (last - dueNanos > Lane.PROMISED.toNanos()) {
+                    lane.longWaits.add(Range.closed(dueNanos, last));
+                }
             }
         }
     }

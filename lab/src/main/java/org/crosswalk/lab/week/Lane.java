@@ -1,11 +1,17 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.collect.Range;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The timings of one stream of transactions, such as the live load or a laptop's backlog. The tracker guards it. */
 final class Lane {
+    static final Duration PROMISED = Duration.ofSeconds(10);
+
     final Latencies acknowledged = new Latencies();
     final Latencies shown = new Latencies();
     final Latencies shownSinceDue = new Latencies();
@@ -14,6 +20,9 @@ final class Lane {
 
     /** Transactions that were sent, and have not yet met their end everywhere. */
     final AtomicLong underWay = new AtomicLong();
+
+    /** From when due until shown, of each edit that has shown later than is promised. */
+    final List<Range<Long>> longWaits = new ArrayList<>();
 
     volatile long lastEndNanos = Long.MIN_VALUE;
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ final class LiveRun {
     /** In an outage some edits rightly never arrive, so the wait ends a little after the promised ten seconds. */
     private static final int OUTAGE_PATIENCE_SECONDS = 20;
 
-    private static final Duration PROMISED = Duration.ofSeconds(10);
     private static final Duration REST = Duration.ofSeconds(5);
 
     private final Site site;
@@ -51,7 +51,8 @@ final class LiveRun {
     /** Returns how long the edits took to show. Every transaction has been answered by then. */
     Latencies run() throws IOException, InterruptedException {
         try (Audit audit = options.audit ? new Audit(site, registers.consortium, peers) : null;
-                Watcher watcher = new Watcher(peers, tracker)) {
+                Watcher watcher = new Watcher(peers, tracker);
+                Absences absences = new Absences()) {
             watcher.start(registers.consortium, audit);
             peers.connect();
             // After a run that is cut short nobody knows what the tables should be, so no stale model may stay behind.
@@ -61,6 +62,10 @@ final class LiveRun {
                     new Trouble.Stage(site, registers, peers, sender, traffic.closed, down, random, report));
             for (Trouble trouble : troubles) {
                 trouble.prepare();
+            }
+            for (int campus = 0; options.audit && campus < registers.consortium.size(); campus++) {
+                int index = campus;
+                absences.watch(peers.at(index), () -> down.get(index));
             }
             Usage before = Usage.of(site, registers.consortium);
             watcher.changedRows.reset();
@@ -80,7 +85,7 @@ final class LiveRun {
                 new Description(report).surrogates(traffic, registers.consortium);
             }
             report.heading("Timings");
-            timings(verdict);
+            timings(verdict, absences);
             readers.finish(this::mayBeAbsent, report);
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
@@ -175,19 +180,33 @@ final class LiveRun {
         return verdict;
     }
 
-    private void timings(Tracker.Verdict verdict) {
+    private void timings(Tracker.Verdict verdict, Absences absences) {
         report.figure("acknowledged, from when due", live.acknowledged.summary());
         report.figure("shown everywhere, from then", live.shown.summary());
         live.shownByKind.forEach((kind, latencies) -> report.figure("  " + kind.label, latencies.summary()));
         report.figure("shown everywhere, from when due", live.shownSinceDue.summary());
-        // An audited run may have faults that the driver is not told of, such as a frozen origin.
-        if (!options.audit && live.shownSinceDue.exceeds(PROMISED)) {
-            report.fault("the slowest edit showed over %d s after it was due".formatted(PROMISED.toSeconds()));
+        if (options.audit) {
+            judgeTimeAfterFaults(absences);
+        } else if (live.shownSinceDue.exceeds(Lane.PROMISED)) {
+            report.fault("the slowest edit showed over %d s after it was due".formatted(Lane.PROMISED.toSeconds()));
         }
         report.figure(
                 "deliveries",
                 "%s, and %s more steps named a transaction"
                         .formatted(Report.count(verdict.deliveries()), Report.count(verdict.unexpectedSteps())));
+    }
+
+    /** Mishaps follow one another to the end, so they leave no such time. The audit judges what never shows. */
+    private void judgeTimeAfterFaults(Absences absences) {
+        List<Duration> late = live.longWaits.stream()
+                .map(absences::sinceLast)
+                .filter(wait -> wait.compareTo(Lane.PROMISED) > 0)
+                .toList();
+        report.figure("edits late with no fault to blame", Report.count(late.size()));
+        if (!late.isEmpty() && options.mishapSeconds == 0) {
+            report.fault("the slowest edit showed %d s after it was due and all peers were back"
+                    .formatted(Collections.max(late).toSeconds()));
+        }
     }
 
     /** A campus that works offline still answers. An audited run may have faults that the driver is not told of. */

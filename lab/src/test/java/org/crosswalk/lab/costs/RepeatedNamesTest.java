@@ -1,14 +1,15 @@
 package org.crosswalk.lab.costs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Value;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An exam that only names its course at a relay with ids is no news to the course's other exams. On a ring, they would all go round again. */
 class RepeatedNamesTest {
@@ -31,20 +32,30 @@ class RepeatedNamesTest {
     private static long putsForOneMore(int exams, boolean endsWithIds) {
         SmallNetwork network = new SmallNetwork(
                 Map.of(
-                        "north", BY_CODE,
-                        "east", "CREATE TABLE exam (id INTEGER PRIMARY KEY, course TEXT);",
-                        "south", BY_ID,
-                        "west", endsWithIds ? BY_ID : BY_CODE),
+                        "north",
+                        BY_CODE,
+                        "east",
+                        "CREATE TABLE exam (id INTEGER PRIMARY KEY, course TEXT);",
+                        "south",
+                        BY_ID,
+                        "west",
+                        endsWithIds ? BY_ID : BY_CODE),
                 """
                 mapping a: north.exam(id: e, course: c), north.course(code: c, title: t)
                   -> south.exam(id: e, course: i), south.course(id: i, code: c, title: t).
                 mapping b: east.exam(id: e, course: c) -> south.exam(id: e, course: i), south.course(id: i, code: c).
                 mapping c: south.exam(id: e, course: i), south.course(id: i, code: c, title: t) -> %s.
-                """.formatted(endsWithIds
-                        ? "west.exam(id: e, course: j), west.course(id: j, code: c, title: t)"
-                        : "west.exam(id: e, course: c), west.course(code: c, title: t)"));
+                """.formatted(
+                                endsWithIds
+                                        ? "west.exam(id: e, course: j), west.course(id: j, code: c, title: t)"
+                                        : "west.exam(id: e, course: c), west.course(code: c, title: t)"));
         commit(network, "north", List.of(network.insert("north", "course", ART, new Value.Text("Art"))));
-        commit(network, "north", IntStream.range(0, exams).mapToObj(id -> network.insert("north", "exam", new Value.Int(id), ART)).toList());
+        commit(
+                network,
+                "north",
+                IntStream.range(0, exams)
+                        .mapToObj(id -> network.insert("north", "exam", new Value.Int(id), ART))
+                        .toList());
         network.bench.report(1);
 
         commit(network, "east", List.of(network.insert("east", "exam", new Value.Int(exams), ART)));

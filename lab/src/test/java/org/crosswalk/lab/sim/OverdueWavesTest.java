@@ -2,13 +2,14 @@ package org.crosswalk.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.sim.Networks.insert;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.model.network.Network;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.junit.jupiter.api.Test;
 
 /** Overdue waves of one origin have one step prepared, and may then show one by one after all. */
 class OverdueWavesTest implements Observer {

@@ -62,7 +62,9 @@ record Derivation(
             cells = alone.cells().get(spot.column());
         }
         // A name is read like a key: whoever repeats it changes nothing in what the row gives.
-        if (cells.size() > 1 && (row.rel().isName(spot.column()) || !target.choosers.get(spot.atom()).isEmpty())) {
+        if (cells.size() > 1
+                && (row.rel().isName(spot.column())
+                        || !target.choosers.get(spot.atom()).isEmpty())) {
             cells = new ArrayList<>(cells);
             cells.addFirst(row.face(spot.column()));
         }
