@@ -25,6 +25,34 @@ class OtherSchemasOfLaptopsTest {
     }
 
     @Test
+    void itGetsNoStudentBecauseStudentsHaveMentors() {
+        LimitedLaptop net = withMentors(Map.of(), "write exam(grade) where course = 'L1'");
+
+        net.edit("pad", "set exam 1 grade A");
+
+        assertThat(net.rows("pad", "student")).isEqualTo("ada - - - new -");
+        assertThat(net.rows("north", "exam")).startsWith("1 ada L1 A");
+    }
+
+    @Test
+    @ExpectedToFail("a filter takes all columns along, and no mapping can follow a chain of mentors")
+    void norIfItIsMadeWithAFilter() {
+        assertThat(withMentors(Map.of("exam", "course = 'L1'")).rows("pad", "student"))
+                .doesNotContain("bo");
+    }
+
+    private static LimitedLaptop withMentors(Map<String, String> where, String... may) {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replace("DEFAULT 'new'", "DEFAULT 'new', mentor TEXT REFERENCES student"),
+                1,
+                true,
+                where,
+                may);
+        net.edit("north", "set student ada mentor cy", "put student bo Law Bo");
+        return net;
+    }
+
+    @Test
     void aCheckOnAColumnThatItLacksIsLeftToItsCampus() {
         LimitedLaptop net = new LimitedLaptop(
                 file -> file.replace(

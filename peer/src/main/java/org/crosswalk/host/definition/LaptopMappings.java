@@ -99,10 +99,10 @@ final class LaptopMappings {
     /** Whatever the rights say, a row needs its key, and the columns by which it and others refer to each other. */
     private Set<Integer> leastColumns(Table table) {
         Set<Integer> columns = new TreeSet<>(goesByRights ? table.key() : allColumns(table));
-        table.foreignKeys().forEach(key -> columns.addAll(key.columns()));
+        references(table).forEach(key -> columns.addAll(key.columns()));
         campus.tables().values().stream()
                 .filter(child -> !grants(child).isEmpty() || isAboveAGrant(child))
-                .flatMap(child -> child.foreignKeys().stream())
+                .flatMap(child -> references(child).stream())
                 .filter(key -> key.parent().equals(table.name()))
                 .forEach(key -> columns.addAll(key.parentColumns()));
         return columns;
@@ -165,7 +165,7 @@ final class LaptopMappings {
     /** One mapping for each way up from the rows that this body selects. */
     private void addParents(
             Table child, List<String> row, List<String> body, Set<Table> takenAlong, StringBuilder text) {
-        for (Table.ForeignKey key : child.foreignKeys()) {
+        for (Table.ForeignKey key : references(child)) {
             Table parent = table(key.parent());
             if (takenAlong.contains(parent)) {
                 List<String> parentRow = parentRow(key, row);
@@ -185,7 +185,7 @@ final class LaptopMappings {
             parts.add(List.of(List.of("(" + inVariables(filter, table, row) + ")")));
         }
         List<String> ofNoParent = new ArrayList<>();
-        for (Table.ForeignKey key : table.foreignKeys()) {
+        for (Table.ForeignKey key : references(table)) {
             Table parent = table(key.parent());
             if (!isFiltered(parent)) {
                 continue;
@@ -199,8 +199,7 @@ final class LaptopMappings {
             select(parent, parentRow, joined(parent.name(), path))
                     .forEach(above -> ways.add(joined(atom(campus.name(), parent, parentRow), above)));
             List<String> nulls = key.columns().stream()
-                    .filter(c ->
-                            !table.columns().get(c).notNull() && !table.key().contains(c))
+                    .filter(c -> mayBeNull(table, c))
                     .map(c -> row.get(c) + " IS NULL")
                     .toList();
             if (!nulls.isEmpty()) {
@@ -255,8 +254,32 @@ final class LaptopMappings {
         return ImmutableSet.copyOf(Traverser.forGraph(this::parents).breadthFirst(parents(table)));
     }
 
+    /** Without those that a table with no right can spare, and for which all of it would have to go, as for a student's mentor. */
+    private List<Table.ForeignKey> references(Table table) {
+        return table.foreignKeys().stream()
+                .filter(key -> !goesByRights || !isSpared(table, key))
+                .toList();
+    }
+
+    private boolean isSpared(Table table, Table.ForeignKey key) {
+        if (!grants(table).isEmpty()
+                || !key.columns().stream()
+                        .allMatch(c -> mayBeNull(table, c)
+                                && !table.columns().get(c).defaultValue().isReal())) {
+            return false;
+        }
+        Set<String> above = ImmutableSet.copyOf(
+                Traverser.<String>forGraph(name -> Lists.transform(table(name).foreignKeys(), Table.ForeignKey::parent))
+                        .breadthFirst(key.parent()));
+        return above.contains(table.name()) && Collections.disjoint(above, filters.keySet());
+    }
+
+    private static boolean mayBeNull(Table table, int column) {
+        return !table.columns().get(column).notNull() && !table.key().contains(column);
+    }
+
     private List<Table> parents(Table table) {
-        return table.foreignKeys().stream().map(key -> table(key.parent())).toList();
+        return references(table).stream().map(key -> table(key.parent())).toList();
     }
 
     /** The condition with a variable in place of each column's name. */
