@@ -1,11 +1,11 @@
-# Open: a long run ends with wrong holds
+# A long run ends with wrong holds
 
 **Found by** `serial`.
 
 **How it showed.** `serial --only 4211 --edits 100` ends with holds to which the oracle objects. 5f680421 passes it.
 
-**Cause.** Not traced. It came with be103672.
+**Cause.** A repeated parent has one event, at its first match. If that match was held and a later one showed, readers folded the event at its own time, so an own delete in between hid it.
 
-**Fix.** None yet.
+**Fix.** Beside such a delete it is folded at the first match that shows (`CountedEvents`).
 
-**Test.** Only that command.
+**Test.** `2-a-delete-does-not-hide-a-student-whom-only-a-held-enrolment-had-brought`.

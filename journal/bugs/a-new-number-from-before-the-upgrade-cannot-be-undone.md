@@ -1,11 +1,11 @@
-# Open: a new number from before the upgrade cannot be undone
+# A new number from before the upgrade cannot be undone
 
 **Found by** a tester who had not written the code.
 
 **How it showed.** Under 5f680421 a campus renumbered a student who had another campus's exam. After the upgrade the undo was refused for that exam's foreign key. 5f680421 took it.
 
-**Cause.** Not traced. Probably the old log has the cascade as the renamer's own edit, and [today's undo](../new-keys.md) expects a followed one.
+**Cause.** The old log has the cascade as a delete and an own insert. The exam's author has followed the new number since, and its copy stayed there after the undo.
 
-**Fix.** None yet. The change stays, since without it a new number loses grades.
+**Fix.** The undo makes that copy follow back, as it does after today's cascade.
 
-**Test.** None yet.
+**Test.** `4-a-new-number-is-undone-with-the-exams-that-were-moved-by-hand`, which logs the same events.

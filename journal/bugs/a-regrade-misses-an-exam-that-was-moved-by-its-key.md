@@ -4,8 +4,8 @@
 
 **How it showed.** A campus gives a laptop's exam to another student by updating its key. The laptop's offline regrade is lost, and not listed.
 
-**Cause.** Such an edit hides the row, and enters one of the campus's own. Only a cascade keeps the author.
+**Cause.** The new key made a row of a new birth with values of a new age, and the origin accepted the delete of the old one. An own update of a deleted row was never listed.
 
-**Fix.** None yet. It could be a `CorrectedKey` too, but a peer could then move rows that it may not delete.
+**Fix.** Where the origin accepts the delete, the new row keeps the birth and the ages, so late edits follow it. An own update that comes after an accepted delete and finds no such row is an orphan.
 
-**Test.** `scenarios/4-a-laptop-regrades-an-exam-that-its-campus-has-given-to-another-student.scenario`, a known gap
+**Test.** `4-a-laptop-regrades-an-exam-that-its-campus-has-given-to-another-student`, `4-a-laptop-regrades-an-exam-before-its-campus-gives-it-to-another-student`, `4-a-regrade-of-an-own-exam-that-another-has-deleted-is-listed`.

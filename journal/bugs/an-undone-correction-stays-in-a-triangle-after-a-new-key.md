@@ -1,11 +1,11 @@
-# Open: an undone correction stays in a triangle after a new key
+# An undone correction stays in a triangle after a new key
 
 **Found by** a tester who had not written the code.
 
 **How it showed.** The undo was acknowledged, and all three kept the 9.
 
-**Cause.** Probably the ghosts under the old key pass the correction round.
+**Cause.** The third peer's ghost under the old key had the correction only in its last statement. It was not listed by its birth, found no heir, and so never learnt of the undo.
 
-**Fix.** None yet.
+**Fix.** Such a ghost is listed.
 
-**Test.** The scenario `4-a-correction-is-undone-after-a-new-key-in-a-triangle` is a known gap.
+**Test.** `4-a-correction-is-undone-after-a-new-key-in-a-triangle`.

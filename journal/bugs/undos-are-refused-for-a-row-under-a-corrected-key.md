@@ -4,8 +4,8 @@
 
 **How it showed.** Another peer has moved an own exam. Undoing its delete, or its course's new code, is then refused. Nothing is lost.
 
-**Cause.** The undo goes by the key under which the exam is stored.
+**Cause.** The exam is stored under its first key. The undo looked for rivals there, and the correction that had moved it had gone with its copy.
 
-**Fix.** None yet.
+**Fix.** The undo of such a row's end ignores the stored key, and enters the lost correction itself.
 
-**Test.** `lab/histories/the-delete-of-a-moved-exam-is-undone-beside-a-new-one.history` and `a-new-code-is-undone-above-an-exam-that-has-followed-a-new-number.history`, known gaps
+**Test.** The histories `the-delete-of-a-moved-exam-is-undone-beside-a-new-one` and `a-new-code-is-undone-above-an-exam-that-has-followed-a-new-number`.

@@ -41,19 +41,24 @@ final class Judge {
             ownRowsStay();
             nothingComesBack();
             turn.cells().filter(cell -> !move.names(cell)).forEach(this::hasSource);
-            turn.lastingCells().filter(cell -> !move.names(cell)).forEach(cell -> {
-                if (turn.keeps(cell)) {
-                    needNotChange(cell);
-                } else {
-                    mayChange(cell);
-                }
-            });
+            turn.lastingCells()
+                    .filter(cell -> !move.names(cell) && !turn.deleted().contains(cell.row()))
+                    .forEach(cell -> {
+                        if (turn.keeps(cell)) {
+                            needNotChange(cell);
+                        } else {
+                            mayChange(cell);
+                        }
+                    });
         }
     }
 
     private void showsAsTyped() {
         turn.deleted()
-                .forEach(row -> require(!turn.after().has(row), "an edit shows as typed", row + " is still there"));
+                .forEach(row -> require(
+                        !turn.after().has(row) || hasOnlyLostItsId(row),
+                        "an edit shows as typed",
+                        row + " is still there"));
         boolean mayLeaveFilter = move.kind() == Move.Kind.UPDATE
                 && !before.own.contains(move.row())
                 && !turn.implied().rows().contains(move.row());
@@ -67,6 +72,16 @@ final class Judge {
                     turn.after().value(move.row().cell(column)).equals(value),
                     "an edit shows as typed");
         });
+    }
+
+    /** "A row with two supports survives the loss of one", and "if the real value is withdrawn, a placeholder comes back". */
+    private boolean hasOnlyLostItsId(RowName row) {
+        Set<RowName> others = Sets.filter(after.own, other -> !other.peer().equals(row.peer()));
+        return before.own.contains(row)
+                && turn.after().rows().get(row) instanceof List<Value> values
+                && values.size() > row.table().columns().size()
+                && !values.getLast().isReal()
+                && turn.implied().reachedFrom(others).contains(row);
     }
 
     private void impliedRowsShow() {

@@ -55,7 +55,7 @@ final class Ledger {
         if (move.kind() == Move.Kind.INSERT) {
             own.add(move.row());
         }
-        own.removeIf(row -> !turn.after().has(row));
+        own.removeIf(row -> !turn.after().has(row) || turn.deleted().contains(row));
         hidden.addAll(turn.deleted());
         if (!turn.after().hasHolds()) {
             hidden.removeIf(turn::losesItsSources);

@@ -8,29 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.crosswalk.lab.scenario.Scenario;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PropertiesTest {
     private static final int SEEDS = 30;
 
     static List<Path> networks() throws IOException {
         return Scenario.filesIn(Path.of("networks"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            "a student who was hidden and entered again at another campus outlives her delete, or misses a later name")
-    void thePromisesHoldWhereExamsOnlyNameTheirStudents() throws IOException {
-        clientsReadWhatThePromisesSay(Path.of("open-networks", "named.scenario"));
-    }
-
-    @Test
-    @ExpectedToFail("a student who was hidden and entered again at another campus outlives her delete")
-    void thePromisesHoldOnARingOfCampusesWithIds() throws IOException {
-        clientsReadWhatThePromisesSay(Path.of("open-networks", "ring-of-ids.scenario"));
     }
 
     @ParameterizedTest

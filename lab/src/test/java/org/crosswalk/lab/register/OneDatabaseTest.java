@@ -23,20 +23,27 @@ class OneDatabaseTest {
         }
     }
 
-    /** One with a line {@code # known gap: KIND} must differ in that way, so the line goes with the fix. */
+    /** One with a line {@code # known gap: KIND} must differ in that way, so the line goes with the fix. A line {@code # judge: NAME} chooses another judge. */
     @ParameterizedTest
     @MethodSource("histories")
     void aKeptHistoryEndsAsInOneDatabase(Path file) throws IOException {
         String text = Files.readString(file);
         History history = History.parse(text);
+        Optional<Judge> other = Stream.of(Judge.values())
+                .filter(judge -> text.contains("# judge: " + judge))
+                .findAny();
         for (long seed = 0; seed < DELAYS; seed++) {
             Comparison comparison = new Comparison(history.consortium(), seed);
 
-            Optional<Difference> difference = comparison.play(history.turns());
+            Optional<Difference> difference = other.isPresent()
+                    ? other.get().play(history, seed).map(Failure::difference)
+                    : comparison.play(history.turns());
 
             if (text.contains("# known gap: ")) {
                 assertThat(text)
                         .contains("# known gap: " + difference.orElseThrow().kind());
+            } else if (other.isPresent()) {
+                assertThat(difference).isEmpty();
             } else {
                 assertThat(difference).isEmpty();
                 assertThat(history.turns())

@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -154,7 +155,7 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
         if (isOn && !isToShow) {
             starts.stream().filter(visibility::shows).forEach(exceptions::add);
         } else if (!isOn && isToShow && !starts.isEmpty()) {
-            exceptions.add(starts.getFirst());
+            exceptions.add(asOfFirstShownMatch(row, hidden, starts.getFirst()));
         } else if (!isOn && isToShow) {
             reopen(row, source, lastStart, exceptions);
         }
@@ -166,15 +167,38 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
                         .filter(event -> event.kind == State.ERASE
                                 && event.tau.isAfter(start.tau)
                                 && event.tau.isBefore(end.tau))
-                        .anyMatch(delete -> new Tally(batch, hidden.tally())
-                                .ever()
-                                .anyMatch(entry -> entry.tau().isAfter(start.tau)
-                                        && entry.tau().isBefore(delete.tau)
-                                        && !visibility.isHeld(
-                                                visibility.writer(entry.tau().txn(), hidden.feed()))
-                                        && entry.sum()
-                                                > pendingMatches(entry.tau().txn(), entry, hidden.tally())))
+                        .anyMatch(delete -> firstShownMatch(hidden, start).isBefore(delete.tau))
                 && !visibility.repeatsWhatIsHeld(start);
+    }
+
+    /** A delete here does not hide a claim that only held matches gave at that time. */
+    private Event asOfFirstShownMatch(Row row, Hidden hidden, Event start) {
+        boolean isDeletedSince = visibility.isHeld(start)
+                && row.events.stream().anyMatch(event -> event.kind == State.ERASE && event.tau.isAfter(start.tau));
+        Tau shown = isDeletedSince ? firstShownMatch(hidden, start) : Tau.NEVER;
+        return shown.equals(Tau.NEVER) ? start : start.at(shown);
+    }
+
+    /** After a hidden start, or never. */
+    private Tau firstShownMatch(Hidden hidden, Event start) {
+        return new Tally(batch, hidden.tally())
+                .ever()
+                .filter(entry -> entry.tau().isAfter(start.tau)
+                        && !visibility.isHeld(visibility.writer(entry.tau().txn(), hidden.feed()))
+                        && entry.sum() > pendingMatches(entry.tau().txn(), entry, hidden.tally()))
+                .map(Tally.Entry::tau)
+                .findFirst()
+                .orElse(Tau.NEVER);
+    }
+
+    /** A row's events, with the exceptions that are none of them. */
+    static List<Event> eventsWith(Row row, Set<Event> exceptions) {
+        return exceptions.isEmpty()
+                ? row.events
+                : Stream.concat(row.events.stream(), exceptions.stream())
+                        .distinct()
+                        .sorted(Comparator.comparing(event -> event.tau))
+                        .toList();
     }
 
     /** Shows a claim's last start, and hides the ends after it. */

@@ -291,8 +291,9 @@ public final class Visibility implements Rows.Hiding, World {
 
     private State fold(Row row, Set<Event> exceptions, Tau end, BiConsumer<State, Event> visitor) {
         State state = row.shownBase;
-        for (int i = 0; i < row.events.size() && row.events.get(i).tau.isBefore(end); i++) {
-            Event event = row.events.get(i);
+        List<Event> events = CountedEvents.eventsWith(row, exceptions);
+        for (int i = 0; i < events.size() && events.get(i).tau.isBefore(end); i++) {
+            Event event = events.get(i);
             if (shows(event) != exceptions.contains(event) || copies().showsAnyway(row, event)) {
                 Event shown = new HeldValuesInEchoes(this).asShown(moved().asShown(row, event));
                 visitor.accept(state, shown);

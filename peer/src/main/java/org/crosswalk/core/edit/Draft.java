@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -37,6 +39,8 @@ final class Draft {
     final BitSet cascaded = new BitSet();
 
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
+    /** Of a new row: see {@link PassedKeys#toNote}. */
+    Stamps enteredFor = Stamps.NONE;
     /** How the children that its delete has acted on had spelled it. */
     final Set<Value> released = new HashSet<>();
 

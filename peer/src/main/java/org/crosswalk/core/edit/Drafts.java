@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
@@ -79,6 +80,16 @@ final class Drafts {
         List<Draft> found = new ArrayList<>(places.getOrDefault(place, Set.of()));
         found.removeIf(draft -> draft.isDeleted || !Arrays.equals(by.of(draft.values), values));
         return found;
+    }
+
+    /** The rows from before the transaction that have these values now. It opens no draft. */
+    Stream<Image> findShown(Columns by, Value @Nullable [] values) {
+        if (values == null) {
+            return Stream.empty();
+        }
+        return places.containsKey(new Place(by.id(), List.of(values)))
+                ? find(by, values).stream().flatMap(draft -> Stream.ofNullable(draft.base))
+                : constraints.having(by, values, 1).stream().map(row -> requireNonNull(shown.row(row.rel, row.key)));
     }
 
     Draft open(Image base) {

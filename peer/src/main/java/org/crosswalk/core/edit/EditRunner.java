@@ -16,8 +16,10 @@ import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.KeyedEdit;
+import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.model.api.Edit;
@@ -134,6 +136,9 @@ public final class EditRunner {
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();
+                if (child.base == null && !child.isDeleted) {
+                    noteParent(child, reference);
+                }
                 if (!child.isDeleted
                         && child.hasTyped(columns)
                         && Arrays.stream(columns).anyMatch(column -> child.rel.mayBeUnknown[column])) {
@@ -150,6 +155,16 @@ public final class EditRunner {
 
     void reenterRefused(Predicate<Tau> isRefused) {
         drafts.reenterRefused(isRefused);
+    }
+
+    /** An id stays with its row, and so needs no note. */
+    private void noteParent(Draft child, Reference reference) {
+        Columns number = reference.parent();
+        if (number.rel().table.uniques().isEmpty() || !number.access().isKey()) {
+            child.enteredFor = drafts.findShown(number, reference.child().of(child.values))
+                    .map(PassedKeys::toNote)
+                    .reduce(child.enteredFor, Stamps::with);
+        }
     }
 
     private Columns key(Rel rel) {

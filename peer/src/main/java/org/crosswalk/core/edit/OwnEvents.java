@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
@@ -17,8 +18,10 @@ import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
+import org.crosswalk.core.meaning.Seen;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Taint;
@@ -96,7 +99,14 @@ final class OwnEvents {
         if (draft.base != null && !draft.isDeleted && !draft.isMoved() && !draft.pinned.isEmpty()) {
             pin(draft, draft.base);
         }
-        if (changes.size() > before) {
+        List<Change> logged = changes.subList(before, changes.size());
+        assert !logged.isEmpty() || (draft.isDeleted ? draft.base == null : !draft.hasTypedAValue())
+                : "an edit is dropped";
+        assert draft.isDeleted
+                        || !draft.followsParents()
+                        || logged.stream().allMatch(change -> change.kind == State.EDIT)
+                : "a row that follows its parent gets another author";
+        if (!logged.isEmpty()) {
             typedKeys.add(draft.key());
         }
     }
@@ -141,7 +151,8 @@ final class OwnEvents {
                     && own != null
                     && base.winner(c).route().size() == 1) {
                 Cell old = base.winner(c);
-                cells[c] = cell(draft.spelled[c], old.verb(), old.age(), draft.rel.place(c), old.saw());
+                cells[c] = Seen.asBefore(
+                        cell(draft.spelled[c], old.verb(), old.age(), draft.rel.place(c), old.saw()), old);
             } else if (draft.typed.get(c) && draft.rel.keyPlace[c] < 0) {
                 Tau saw = sawInUpdate(draft, base, met, c);
                 cells[c] = cell(
@@ -152,6 +163,7 @@ final class OwnEvents {
                         stamp,
                         draft.rel.place(c),
                         saw);
+                cells[c] = typedOver(cells[c], draft, met, c);
             }
         }
         for (Image.Piece part : own != null ? List.of(own) : base.parts()) {
@@ -217,7 +229,25 @@ final class OwnEvents {
                 draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
     }
 
-    /** A moved own row keeps its birth. */
+    private Cell typedOver(Cell typed, Draft draft, List<Image> met, int column) {
+        List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream())
+                .flatMap(row -> row.cells().get(column).stream())
+                .toList();
+        return Seen.typedOver(typed, values, plan.atlas);
+    }
+
+    /** An own row that gets a new key is still that row. So is another peer's if that drops the old one, whose late edits have no other place. */
+    private boolean keepsItsBirth(Image row) {
+        Claim support = row.support();
+        return row.own() != null
+                || (row.rel().naming() == null
+                        && support.latest().isSome()
+                        && support.route()
+                                .tables()
+                                .anyMatch(table -> plan.atlas.acceptsDeletes(
+                                        table, support.root().origin(), plan.self)));
+    }
+
     private void insert(Draft draft, List<Image> met) {
         Rel rel = draft.rel;
         List<Value> key = EditRunner.pick(draft.spelled, rel.key);
@@ -234,7 +264,7 @@ final class OwnEvents {
                 saw = draft.base == null || draft.outdated(c) != null
                         ? saw
                         : Tau.max(saw, saw(draft.base.cells().get(c)));
-                cells[c] = cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw);
+                cells[c] = typedOver(cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw), draft, met, c);
             } else if (rel.keyPlace[c] < 0 && draft.base != null && draft.isMoved()) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
             } else if (draft.base != null && draft.base.own() != null && rel.inherits.get(c) && rel.keyPlace[c] >= 0) {
@@ -243,7 +273,10 @@ final class OwnEvents {
             cells[c] = cells[c] == null && rel.keyPlace[c] < 0 ? laterDefault(draft, c) : cells[c];
         }
         Image.Piece moved = draft.base == null ? null : draft.base.own();
-        Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
+        Life former = moved != null
+                ? moved.life()
+                : draft.base != null && draft.isMoved() && keepsItsBirth(draft.base) ? draft.base.life() : null;
+        Tau birth = former != null ? former.birth() : stamp.inRound(typedKeys.size());
         Cell exists = cell(
                 new Value.Bool(true),
                 Cell.Verb.INSERT,
@@ -254,7 +287,15 @@ final class OwnEvents {
                 rel,
                 key,
                 State.START,
-                new Claim(birth, exists, List.of(), stamp, 0, moved != null ? Claim.MOVED : 0, Tau.NONE, cells));
+                new Claim(
+                        birth,
+                        exists.having(draft.enteredFor),
+                        List.of(),
+                        stamp,
+                        0,
+                        former != null ? Claim.MOVED : 0,
+                        Tau.NONE,
+                        cells));
         if (draft.base != null && moved != null) {
             clearAgain(draft, draft.base, key, birth);
         }
@@ -309,7 +350,9 @@ final class OwnEvents {
             return null;
         }
         Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
-        return cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()))
+        Cell repeated =
+                cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
+        return Seen.asBefore(keepsItsBirth(base) ? repeated.asOldAs(old) : repeated, old)
                 .takenAlong();
     }
 
@@ -383,19 +426,22 @@ final class OwnEvents {
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */
     private void erase(Rel rel, Image.Piece part, Tau saw) {
-        add(
-                rel,
-                part.key(),
-                State.ERASE,
-                new Claim(
-                        birthOf(rel, part),
-                        null,
-                        List.of(),
-                        saw,
-                        0,
-                        saw.isNone() ? Claim.STAYS_HERE : 0,
-                        Tau.NONE,
-                        new Cell[0]));
+        boolean isAlone = part.life().births().size() == 1 && part.life().isOnlyOwn();
+        int flags = (saw.isNone() ? Claim.STAYS_HERE : 0) | (isAlone ? Claim.OWN_ROW_ALONE : 0);
+        // Two rows are one until the end of the first has arrived. The delete is for both.
+        Stream<Tau> successors = part.life().statements().stream()
+                .map(Statement::claim)
+                .filter(claim -> claim.depth() > 0
+                        && claim.latest().isSome()
+                        && claim.birth().isAfter(part.life().birth()))
+                .map(Claim::birth);
+        Stream.concat(Stream.of(birthOf(rel, part)), successors.max(Tau::compareTo).stream())
+                .distinct()
+                .forEach(birth -> erase(rel, part.key(), birth, saw, flags));
+    }
+
+    private void erase(Rel rel, List<Value> key, Tau birth, Tau saw, int flags) {
+        add(rel, key, State.ERASE, new Claim(birth, null, List.of(), saw, 0, flags, Tau.NONE, new Cell[0]));
     }
 
     /** Under a held delete, readers see a row as one with its successor. An edit is for the one that is still there. */

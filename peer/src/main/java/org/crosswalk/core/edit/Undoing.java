@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,6 +94,7 @@ public final class Undoing {
                 () -> undo.transaction() + " has left nothing to undo" + (undo.table() == null ? "" : " in that row"));
         taken.forEach(this::requireNotAccepted);
         taken.forEach(change -> requireNothingSince(change, taken));
+        taken.forEach(this::requireNotTakenOver);
         taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
@@ -98,6 +102,7 @@ public final class Undoing {
             if (change.kind == State.ERASE) {
                 shown.keysDeletedBy(target, change.rel, change.body.birth())
                         .forEach(key -> changes.add(undoIn(change, key, stamp)));
+                restoreCorrectedKey(change, stamp, changes);
             }
             for (Mark mark : change.kind == State.EDIT ? restored(change) : List.<Mark>of()) {
                 if (change.body.cell(mark.column()) != null
@@ -114,8 +119,12 @@ public final class Undoing {
         }
         Set<Integer> edits = new HashSet<>();
         taken.stream()
-                .filter(change -> !Following.columnsOf(change).isEmpty() && edits.add(change.edit))
+                .filter(change -> !followingColumns(change).isEmpty() && edits.add(change.edit))
                 .forEach(change -> followBack(change, stamp, changes));
+        Multimaps.index(taken, change -> change.edit)
+                .asMap()
+                .values()
+                .forEach(edit -> bringOriginalBack(edit, stamp, changes));
         return List.copyOf(changes);
     }
 
@@ -129,6 +138,25 @@ public final class Undoing {
                 change.edit);
     }
 
+    private Map<Integer, Value> correctedKeyBefore(Change change) {
+        return item(change).stateAt(target.previous()).correctedKey(change.rel, change.body.birth());
+    }
+
+    /** A row that had followed a parent's new number elsewhere has lost the reason for that with its copy there. */
+    private void restoreCorrectedKey(Change erasure, Tau stamp, Set<Change> changes) {
+        Map<Integer, Value> key = correctedKeyBefore(erasure);
+        State now = item(erasure).state();
+        for (Life life : now.lives(erasure.rel)) {
+            if (life.births().has(erasure.body.birth())
+                    && !key.isEmpty()
+                    && now.correctedKey(erasure.rel, life.birth()).isEmpty()) {
+                Image.Piece stored = new Image.Piece(erasure.row, life);
+                Claim edit = Following.edit(shown.ghost(erasure.rel, stored), stored, key, stamp);
+                changes.add(Change.own(erasure.rel, erasure.row, stamp, State.EDIT, edit, erasure.edit));
+            }
+        }
+    }
+
     /** The source of a row that has followed its parent may give it under the new key by now, until it hears of the undo. */
     private void followBack(Change change, Tau stamp, Set<Change> changes) {
         if (!(item(change).stateAt(target.previous()).live(change.rel) instanceof Life life)) {
@@ -136,7 +164,7 @@ public final class Undoing {
         }
         Image before = shown.ghost(change.rel, new Image.Piece(change.row, life));
         Map<Integer, Value> left = Maps.toMap(
-                Following.columnsOf(change),
+                followingColumns(change),
                 column -> before.cells().get(column).stream()
                         .filter(cell -> cell.age().isBefore(target))
                         .findFirst()
@@ -157,6 +185,49 @@ public final class Undoing {
                         State.EDIT,
                         Following.edit(row, part, left, stamp),
                         change.edit));
+            }
+        }
+    }
+
+    /** A reference that was typed beside its parent's new number counts too, once its source has followed that number. So did cascades up to format 11. */
+    private List<Integer> followingColumns(Change change) {
+        List<Integer> cascaded = Following.columnsOf(change);
+        Image row = change.kind == State.EDIT && !change.rel.isBindings() ? shown.row(change.rel, change.row) : null;
+        return IntStream.range(0, change.rel.width)
+                .filter(column -> cascaded.contains(column)
+                        || (row != null
+                                && change.rel.isReference[column]
+                                && change.body.cell(column) instanceof Cell typed
+                                && typed.isCorrection()
+                                && row.cells().get(column).stream()
+                                        .anyMatch(cell -> !cell.isCorrection()
+                                                && cell.age().equals(target))))
+                .boxed()
+                .toList();
+    }
+
+    /** Likewise if the reference is in the key. The edit has then hidden another peer's row, which has come to the new key too. */
+    private void bringOriginalBack(Collection<Change> edit, Tau stamp, Set<Change> changes) {
+        Change erasure = edit.iterator().next();
+        Rel rel = erasure.rel;
+        for (Change start : erasure.kind == State.ERASE && rel.canBeRekeyed() ? edit : List.<Change>of()) {
+            for (Life life : start.kind == State.START && !start.body.is(Claim.MOVED)
+                    ? item(start).state().lives(rel)
+                    : List.<Life>of()) {
+                if (life.births().has(erasure.body.birth())) {
+                    Map<Integer, Value> left = IntStream.of(rel.key)
+                            .boxed()
+                            .collect(Collectors.toMap(
+                                    column -> column, column -> erasure.row.get(rel.keyPlace[column])));
+                    Image.Piece moved = new Image.Piece(start.row, life);
+                    changes.add(Change.own(
+                            rel,
+                            start.row,
+                            stamp,
+                            State.EDIT,
+                            Following.edit(shown.ghost(rel, moved), moved, left, stamp),
+                            start.edit));
+                }
             }
         }
     }
@@ -250,6 +321,38 @@ public final class Undoing {
         }
     }
 
+    /** A peer that gives another's row a new key enters all that it sees of it, and no undo reaches that. */
+    private void requireNotTakenOver(Change change) {
+        for (Life life : change.kind == State.ERASE
+                ? List.<Life>of()
+                : item(change).state().lives(change.rel)) {
+            Tau move = life.left();
+            require(
+                    !life.isDeleted()
+                            || !life.births().has(change.body.birth())
+                            || move.origin() == plan.self
+                            || rows
+                                    .find(
+                                            change.rel.byBirth,
+                                            List.of(Rel.entryOfBirth(life.birth())),
+                                            null,
+                                            Integer.MAX_VALUE)
+                                    .stream()
+                                    .flatMap(heir -> heir.state().inputs().stream())
+                                    .noneMatch(support -> !support.isOwn() && repeats(support.claim(), change)),
+                    () -> plan.name(move) + " has entered " + describe(change)
+                            + " under another key since; edit that row instead");
+        }
+    }
+
+    private boolean repeats(Claim support, Change change) {
+        return support.exists()
+                && support.birth().equals(change.body.birth())
+                && (change.kind == State.START
+                        || Arrays.stream(support.cells())
+                                .anyMatch(cell -> cell != null && cell.age().equals(target) && cell.isInsert()));
+    }
+
     private void requireNothingSince(Change change, List<Change> taken) {
         Rel rel = change.rel;
         // Whatever has its key now is another row.
@@ -279,7 +382,9 @@ public final class Undoing {
                 || (change.kind == State.START && taken.stream().anyMatch(other -> other.kind == State.ERASE))) {
             (rel.isBindings() ? plan.owners : List.of(rel)).forEach(parent -> requireNoReferenceSince(parent, change));
         }
-        if (change.kind == State.ERASE && shown.row(rel, change.row) instanceof Image now) {
+        if (change.kind == State.ERASE
+                && correctedKeyBefore(change).isEmpty()
+                && shown.row(rel, change.row) instanceof Image now) {
             require(
                     (now.own() == null
                                     && rel.naming() != null

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param needs all edits that it was computed from. It is held with them
  * @param taint those of its authors that some peer distrusts
  * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found. Of a renamed own row: when it was entered
+ * @param seen of an own value in a network with ranks: see {@link Seen}. Of a support: see {@link PassedKeys#toNote}
  * @param next in a claim: the value of the next class, or null
  */
 public record Cell(
@@ -32,7 +33,23 @@ public record Cell(
         Taint taint,
         Route route,
         Tau saw,
+        Stamps seen,
         @Nullable Cell next) {
+    public Cell(
+            Content content,
+            Kind kind,
+            Verb verb,
+            Tau author,
+            Tau age,
+            Stamps causes,
+            Stamps needs,
+            Taint taint,
+            Route route,
+            Tau saw,
+            @Nullable Cell next) {
+        this(content, kind, verb, author, age, causes, needs, taint, route, saw, Stamps.NONE, next);
+    }
+
     /** From the weakest to the strongest. */
     public enum Kind {
         NULL,
@@ -109,24 +126,28 @@ public record Cell(
     }
 
     public Cell with(Content other, Kind otherKind) {
-        return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, null);
+        return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, seen, null);
     }
 
     /** A parent's own new name corrects the keys of other peers' children. */
     Cell asCorrection() {
         return isCorrection()
                 ? this
-                : new Cell(content, kind, Verb.CASCADE, author, age, causes, needs, taint, route, saw, null);
+                : new Cell(content, kind, Verb.CASCADE, author, age, causes, needs, taint, route, saw, seen, null);
+    }
+
+    public Cell asOldAs(Cell other) {
+        return new Cell(content, kind, verb, author, other.age, causes, needs, taint, route, saw, seen, null);
     }
 
     public Cell asUpdate() {
-        return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, null);
+        return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, seen, null);
     }
 
     /** A value that a later transaction only takes along is still its author's edit, and is held with that. */
     public Cell takenAlong() {
         Stamps both = causes.with(Stamps.of(author));
-        return new Cell(content, kind, verb, author, age, both, both, taint, route, saw, next);
+        return new Cell(content, kind, verb, author, age, both, both, taint, route, saw, seen, next);
     }
 
     /** Only at the peer where that was done. */
@@ -135,11 +156,11 @@ public record Cell(
     }
 
     Cell needing(Stamps more) {
-        return new Cell(content, kind, verb, author, age, causes, needs.with(more), taint, route, saw, next);
+        return new Cell(content, kind, verb, author, age, causes, needs.with(more), taint, route, saw, seen, next);
     }
 
     Cell withValue(Value same) {
-        return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, next);
+        return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, seen, next);
     }
 
     Cell replaced() {
@@ -153,7 +174,7 @@ public record Cell(
     Cell tainted(Taint other) {
         return other.equals(taint)
                 ? this
-                : new Cell(content, kind, verb, author, age, causes, needs, other, route, saw, next);
+                : new Cell(content, kind, verb, author, age, causes, needs, other, route, saw, seen, next);
     }
 
     Cell seeing(Tau upTo) {
@@ -161,13 +182,17 @@ public record Cell(
     }
 
     Cell seeingOnly(Tau upTo) {
-        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, null);
+        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, seen, null);
+    }
+
+    public Cell having(Stamps others) {
+        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, others, next);
     }
 
     public Cell before(@Nullable Cell other) {
         return other == null && next == null
                 ? this
-                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, other);
+                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, seen, other);
     }
 
     /** Whether a stamp in its chain only says who has entered it. */
@@ -230,6 +255,7 @@ public record Cell(
                         && verb == c.verb
                         && taint.equals(c.taint)
                         && saw.equals(c.saw)
+                        && seen.equals(c.seen)
                         && hasValueOf(c)
                         && route.equals(c.route)
                         && causes.equals(c.causes)

@@ -56,6 +56,8 @@ public record Claim(
     static final int REKEYED = 128;
     /** As its receiver keeps it: its row has left this key to another. It counts only while no other support does. */
     static final int DISPLACED = 256;
+    /** In an own delete: its author saw only the own row, so one that another peer has entered under that key stays. */
+    public static final int OWN_ROW_ALONE = 512;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */

@@ -152,6 +152,8 @@ final class Claimant {
         if (speaker.isErasing || (claim.exists() && claim.support().taint().meets(target.distrusted))) {
             return;
         }
+        assert (claim.exists() && derivation.ghost() == null) || !NamedParent.isCovered(speaker, target)
+                : "a head that only names a parent updates it";
         int source = target.isCounted
                 ? 0
                 : speaker.source(

@@ -1,9 +1,12 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -27,6 +30,27 @@ final class CorrectedKey {
             }
         }
         return false;
+    }
+
+    /** By column, the corrections that take a row away from its stored key. */
+    static Map<Integer, Value> of(Rel rel, Life life) {
+        Map<Integer, Value> key = new TreeMap<>();
+        for (int column : rel.key) {
+            if (correction(rel, column, life.statements, life) instanceof Cell cell) {
+                key.put(column, cell.value());
+            }
+        }
+        return key;
+    }
+
+    /** Whether they give it another name than its invented key is made from. It then makes way for a row that has that name. */
+    static boolean isRenamed(Rel rel, List<Statement> supports, Life edits) {
+        return Arrays.stream(rel.byName().columns())
+                .anyMatch(column -> correction(rel, column, supports, edits) instanceof Cell name
+                        && supports.stream()
+                                .allMatch(support -> !support.isOwn()
+                                        && support.claim().cell(column) instanceof Cell stated
+                                        && !Unknown.usual(stated.value()).equals(Unknown.usual(name.value()))));
     }
 
     /** The strongest that is later than whatever has put the row under its stored key, unless it leaves the row there. */
@@ -82,6 +106,7 @@ final class CorrectedKey {
     static void speak(Speaker speaker, Life life) {
         Rel rel = speaker.rel;
         Image row = Merge.of(rel, speaker.key, life);
+        boolean makesWay = rel.naming != null && Unknown.CODE.is(speaker.key.getFirst());
         for (Statement statement : row.own() != null
                 ? life.statements.stream().filter(Statement::isOwn).limit(1).toList()
                 : life.statements) {
@@ -90,13 +115,25 @@ final class CorrectedKey {
             Cell support = stored.support();
             List<Value> key = new ArrayList<>(speaker.key);
             for (int c = 0; c < cells.length; c++) {
-                if (rel.keyPlace[c] < 0) {
+                if (makesWay && rel.isName(c) && correction(rel, c, life.statements, life) instanceof Cell name) {
+                    cells[c] = name;
+                    support = support.needing(name.needs());
+                } else if (rel.keyPlace[c] < 0) {
                     cells[c] = statement.isOwn() ? Cell.chain(row.cells().get(c)) : stored.cell(c);
                 } else if (correction(rel, c, life.statements, life) instanceof Cell cell) {
                     cells[c] = cell;
                     key.set(rel.keyPlace[c], cell.value());
                     support = statement.isOwn() ? support : support.needing(cell.needs());
                 }
+            }
+            if (makesWay) {
+                key.set(
+                        0,
+                        speaker.plan.codeOf(
+                                rel,
+                                Arrays.stream(rel.byName().columns())
+                                        .mapToObj(c -> cells[c] instanceof Cell name ? name.value() : Value.NULL)
+                                        .toList()));
             }
             List<Home> homes = new ArrayList<>(stored.homes());
             if (!stored.is(Claim.REKEYED)) {

@@ -156,12 +156,10 @@ final class Directory {
     private boolean isSuccessor(Image holder, Value id) {
         List<Image.Piece> ghosts = unbound.ghosts(rel, List.of(id));
         return !ghosts.isEmpty()
-                && ghosts.getFirst().life() instanceof Life last
-                && (last.isDead
-                        || holder.life().isMoved()
-                        || !holder.winner(rel.byName().columns()[0]).isInsert())
-                && !holder.life().births.has(last.birth)
-                && holder.life().birth.isBefore(last.left)
+                && Sameness.hasTakenOver(
+                        holder.life(),
+                        !holder.winner(rel.byName().columns()[0]).isInsert(),
+                        ghosts.getFirst().life())
                 && !(remembered(Binding.FOUND) instanceof Cell former
                         && former.saw().equals(holder.life().birth));
     }

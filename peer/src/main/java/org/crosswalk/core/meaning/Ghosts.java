@@ -182,7 +182,8 @@ final class Ghosts {
         for (int c = 0; c < values.length; c++) {
             List<Cell> present = current.cells().get(c);
             List<Cell> standing = new ArrayList<>(cells.get(c));
-            if (standing.removeIf(cell -> cell.isCorrection()
+            boolean isName = frozen.rel().isName(c);
+            if (standing.removeIf(cell -> (isName ? !cell.isInsert() : cell.isCorrection())
                     && present.stream()
                             .noneMatch(other ->
                                     other.age().isAtLeast(cell.age()) && !other.isFiller() && !other.route().isCopy))) {

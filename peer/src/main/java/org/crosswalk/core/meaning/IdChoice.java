@@ -31,8 +31,18 @@ final class IdChoice {
 
     /** Whether the code has come into use in this transaction, or has passed from one row to another. */
     boolean isDue(State state, State earlier) {
-        return names.isClaimed(state)
-                && (!names.isClaimed(earlier) || hasMovedAway(earlier.live(rel)) || hasMovedIn(state.live(rel)));
+        if (!names.isClaimed(earlier)) {
+            return names.isClaimed(state);
+        }
+        return names.hasRow(state)
+                && (hasMovedAway(earlier.live(rel)) || hasMovedIn(state.live(rel)) || wasLeftToChildren(earlier));
+    }
+
+    /** Children that have yet to hear of their parent's new name go on meaning it by the old one. */
+    private boolean wasLeftToChildren(State earlier) {
+        return !names.hasRow(earlier)
+                && !earlier.lives(rel).isEmpty()
+                && Sameness.hasMovedOn(world, rel, earlier.lives(rel).getFirst());
     }
 
     private boolean hasMovedIn(@Nullable Life life) {
@@ -48,13 +58,14 @@ final class IdChoice {
         List<Image.Piece> leaving = names.withBirth(life.birth)
                 .filter(other -> !other.key().equals(List.of(code))
                         && world.before(txn).state(rel, other.key()).live(rel) instanceof Life was
-                        && other.life().statements.stream()
-                                .noneMatch(support -> support.claim()
-                                        .route()
-                                        .equals(was.statements
-                                                .getFirst()
-                                                .claim()
-                                                .route())))
+                        && (world.state(rel, other.key()).hasDeparted(was.birth)
+                                || other.life().statements.stream()
+                                        .noneMatch(support -> support.claim()
+                                                .route()
+                                                .equals(was.statements
+                                                        .getFirst()
+                                                        .claim()
+                                                        .route()))))
                 .toList();
         return leaving.size() == 1 ? leaving.getFirst() : null;
     }
@@ -88,6 +99,7 @@ final class IdChoice {
                     ? List.of()
                     : world.state(rel, key).lives(rel);
             if (!lives.isEmpty()
+                    && (lives.getFirst().isLive() || !Sameness.hasMovedOn(world, rel, lives.getFirst()))
                     && nameOf(unbound.ghost(rel, new Image.Piece(key, lives.getFirst())))
                             .equals(name)) {
                 Value id = before.binding.localAt(key.getFirst(), lives.getFirst().left);

@@ -147,7 +147,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             List<Cell> then = earlier.cells.get(c);
             List<Cell> both = Stream.concat(
                             cells.get(c).stream().filter(cell -> cell.isCorrection() && !isHiddenIn(then, cell)),
-                            then.stream().filter(cell -> !cell.isCorrection()))
+                            lessTakenBack(then, cells.get(c)))
                     .sorted(rel.trust::compareStrength)
                     .toList();
             if (!both.isEmpty() && rel.keyPlace[c] < 0) {
@@ -156,6 +156,27 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
             }
         }
         return new Image(rel, parts, witnesses, mixed, winners);
+    }
+
+    /** Earlier entries. One that has been undone or cleared at its source gives way to what was before it. */
+    private static Stream<Cell> lessTakenBack(List<Cell> then, List<Cell> now) {
+        return then.stream()
+                .filter(entry -> !entry.isCorrection())
+                .flatMap(entry -> entry.route().size() == 1
+                                || entry.kind() == Cell.Kind.NULL
+                                || now.stream().anyMatch(cell -> confirms(cell, entry))
+                        ? Stream.of(entry)
+                        : now.stream()
+                                .filter(cell ->
+                                        !cell.isCorrection() && cell.age().isBefore(entry.age())))
+                .distinct();
+    }
+
+    /** The same value by another route may rest on this one. */
+    private static boolean confirms(Cell cell, Cell entry) {
+        return cell.age().equals(entry.age())
+                ? cell.route().equals(entry.route())
+                : cell.age().isAfter(entry.age()) && cell.kind() != Cell.Kind.NULL;
     }
 
     private static boolean isHiddenIn(List<Cell> cells, Cell correction) {

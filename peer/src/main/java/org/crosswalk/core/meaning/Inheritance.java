@@ -68,6 +68,10 @@ final class Inheritance {
         boolean isStated = hasBeenThere && stated.isReal() && stated.equals(answer.value());
         Cell edit = isMoved ? choice : answer;
         Cell.Verb verb = isReturn && !isHomesChoice && choice.isCorrection() ? Cell.Verb.CORRECTION : edit.verb();
+        // A new name is news to all that the child has come from.
+        Route childs = isName && isReturn
+                ? Route.of(rule.place(target.choosers.get(spot.atom()).getLast()))
+                : choice.route();
         return new Translation.Result(
                 new Cell(
                         answer.value(),
@@ -78,7 +82,7 @@ final class Inheritance {
                         edit.causes().with(choice.causes()),
                         answer.needs(),
                         answer.taint(),
-                        choice.route().under(answer.route()),
+                        childs.under(answer.route()),
                         Tau.NONE,
                         null),
                 answer,

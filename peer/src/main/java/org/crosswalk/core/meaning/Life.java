@@ -42,6 +42,8 @@ public final class Life {
     boolean isDead;
     /** An own row whose key has been corrected. It takes all edits here, and shows under the new key. */
     boolean isRekeyed;
+    /** A later correction has given it its stored key again. */
+    boolean isBackFromACorrectedKey;
     /** Those that it began with. */
     List<Home> homes = List.of();
 
@@ -65,6 +67,15 @@ public final class Life {
         return statements.stream().map(support -> support.claim().entered()).reduce(Tau.NONE, Tau::max);
     }
 
+    /** Whether it was entered here, and no other insert supports it. */
+    public boolean isOnlyOwn() {
+        return statements.stream()
+                .anyMatch(own -> own.isOwn()
+                        && statements.stream()
+                                .allMatch(other ->
+                                        other.claim().root().equals(own.claim().root())));
+    }
+
     boolean isMoved() {
         for (int i = 0; i < statements.size(); i++) {
             if (isMoved(statements.get(i))) {
@@ -81,7 +92,7 @@ public final class Life {
 
     /** An own row that has come back may have done so from another key, by an undo. */
     boolean isMoved(Statement support) {
-        return support.claim().is(Claim.MOVED) || (support.isOwn() && arrivals.size() > 0);
+        return support.claim().is(Claim.MOVED) || isBackFromACorrectedKey || (support.isOwn() && arrivals.size() > 0);
     }
 
     /** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
@@ -135,6 +146,7 @@ public final class Life {
                         && rel.mayBeUnknown[rel.key[0]]
                         && isEdited() != other.isEdited())
                 || isRekeyed != other.isRekeyed
+                || isBackFromACorrectedKey != other.isBackFromACorrectedKey
                 || (isRekeyed
                         && !(patches.equals(other.patches)
                                 && marks.equals(other.marks)

@@ -57,7 +57,9 @@ final class Lives {
         }
         List<Life> rekeyed = List.of();
         for (Life old : state.settled) {
-            if (rel.canBeRekeyed() && (inputs.size() > 1 || !marks.isEmpty()) && isRekeyed(old)) {
+            if ((rel.canBeRekeyed() || rel.naming != null)
+                    && (inputs.size() > 1 || !marks.isEmpty())
+                    && isRekeyed(old, supported)) {
                 rekeyed = State.plus(rekeyed, old);
                 supported = supported.only(birth -> !old.births.has(birth));
             }
@@ -199,6 +201,7 @@ final class Lives {
         if (first != null) {
             life.arrivals = former != null ? first.arrivals : plus(first.arrivals, first.since);
             life.departures = former != null ? first.departures : plus(first.departures, first.left);
+            life.isBackFromACorrectedKey = life.arrivals.size() > 0 && life.editsKeyOf(rel);
         }
         if (former != null) {
             life.homes = former.homes;
@@ -342,18 +345,23 @@ final class Lives {
         }
     }
 
-    private boolean isRekeyed(Life old) {
+    private boolean isRekeyed(Life old, Stamps supported) {
+        boolean mayYield = rel.naming != null && !rel.isParent && !old.births.hasAll(supported);
+        if (!mayYield && !rel.canBeRekeyed()) {
+            return false;
+        }
         Life edits = new Life();
         edits.births = old.births;
         attachEdits(edits);
-        return edits.editsKeyOf(rel)
-                && CorrectedKey.moves(
-                        rel,
-                        State.minus(
-                                inputs,
-                                input -> !input.claim().exists()
-                                        || !rel.trust.trusts(input.claim().support())
-                                        || !input.births().any(birth -> old.births.has(birth) && counts(input, birth))),
-                        edits);
+        return (edits.editsKeyOf(rel) && CorrectedKey.moves(rel, supportsOf(old), edits))
+                || (mayYield && CorrectedKey.isRenamed(rel, supportsOf(old), edits));
+    }
+
+    private List<Statement> supportsOf(Life old) {
+        return State.minus(
+                inputs,
+                input -> !input.claim().exists()
+                        || !rel.trust.trusts(input.claim().support())
+                        || !input.births().any(birth -> old.births.has(birth) && counts(input, birth)));
     }
 }

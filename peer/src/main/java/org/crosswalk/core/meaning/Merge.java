@@ -123,7 +123,7 @@ final class Merge {
         if (typed.size() == 1 && cells.isEmpty()) {
             cells.add(typed.get(0));
         } else if (!typed.isEmpty()) {
-            type(typed, cells, filler);
+            type(rel, typed, cells, filler);
         }
         if (rel.isRetyped(column)) {
             cells.replaceAll(cell -> rel.refitted(column, cell));
@@ -201,17 +201,18 @@ final class Merge {
     }
 
     /** An own value replaces what its author saw. A NULL hides that, what its own transaction derives, and this peer's earlier values. */
-    private static void type(List<Cell> typed, List<Cell> cells, @Nullable Cell filler) {
+    private static void type(Rel rel, List<Cell> typed, List<Cell> cells, @Nullable Cell filler) {
         typed.sort(Comparator.comparing(Cell::age));
         int first = 0;
         for (int i = 0; i < typed.size(); i++) {
             Cell edit = typed.get(i);
             if (edit.kind() == Cell.Kind.NULL) {
-                cells.removeIf(cell ->
-                        cell.age().isAtMost(edit.saw()) || cell.age().equals(edit.age()) || cell.equals(filler));
+                cells.removeIf(cell -> Seen.isReplacedBy(cell, edit, rel.atlas)
+                        || cell.age().equals(edit.age())
+                        || cell.equals(filler));
                 first = i;
             }
-            cells.replaceAll(cell -> cell.age().isAtMost(edit.saw()) ? cell.replaced() : cell);
+            cells.replaceAll(cell -> Seen.isReplacedBy(cell, edit, rel.atlas) ? cell.replaced() : cell);
         }
         int last = typed.getLast().author().origin();
         // A row that was moved here has taken the values of others along, with their ranks.

@@ -1,9 +1,14 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the updates of own rows that were made on one side of a restore, while the other side deleted the row or gave it a new key. */
+/**
+ * Finds the updates of own rows that have missed them: another peer's delete was accepted first, or the other side of a restore deleted the
+ * row or gave it a new key.
+ */
 final class MissedUpdates {
     private MissedUpdates() {}
 
@@ -18,18 +23,32 @@ final class MissedUpdates {
 
     private static boolean isSuspect(Mark mark, State state, Rel rel) {
         Tau end = endOfItsRow(mark, state);
+        if (end.isNone()) {
+            return !mark.cell().isCorrection() && deletedBefore(mark, state, rel) != null;
+        }
         return !mark.cell().isCorrection()
-                && end.isSome()
                 && (end.isOfRestoredPeer() || (mark.stamp().isOfRestoredPeer() && end.isBefore(mark.stamp())))
                 && !(state.live(rel) instanceof Life life && life.births.has(mark.birth()));
     }
 
     /** Those that came after the end of their row, or that its move has not taken along. */
-    static List<Mark> in(State state, Rel rel, World world) {
+    static List<Mark> in(State state, Rel rel, World world, Predicate<Life> hasHeir) {
         return suspects(state, rel).stream()
                 .filter(mark -> endOfItsRow(mark, state).isBefore(mark.stamp())
                         || isLeftBehind(mark, endOfItsRow(mark, state), rel, world))
+                .filter(mark -> !(deletedBefore(mark, state, rel) instanceof Life ghost && hasHeir.test(ghost)))
                 .toList();
+    }
+
+    /** Its row, if a delete that this peer accepts had ended that already. */
+    private static @Nullable Life deletedBefore(Mark mark, State state, Rel rel) {
+        return state.lives(rel).stream()
+                .filter(life -> life.isDeleted
+                        && life.marks.contains(mark)
+                        && life.left.isBefore(mark.stamp())
+                        && life.left.origin() != rel.peer)
+                .findFirst()
+                .orElse(null);
     }
 
     private static boolean isLeftBehind(Mark mark, Tau move, Rel rel, World world) {

@@ -43,22 +43,13 @@ final class MovedDeletes {
                         .sorted(Comparator.comparingInt(List::hashCode))
                         .toList()) {
                     if (world.state(rel, key).live(rel) instanceof Life heir
-                            && isRenamed(ghost, heir)
+                            && Sameness.isOnlyRenamed(heir, ghost)
                             && (rel.hasOneRowForABirth || !delete.isOwn())) {
                         speaker.erase(event(speaker, item, key, delete));
                     }
                 }
             }
         }
-    }
-
-    private static boolean isRenamed(Life ghost, Life heir) {
-        return heir.birth.equals(ghost.birth)
-                && heir.births.size() == 1
-                && heir.isMoved()
-                && heir.entered().equals(ghost.entered())
-                && heir.statements.getFirst().isOwn()
-                        == ghost.statements.getFirst().isOwn();
     }
 
     /** A delete of this transaction counts as typed under the new key, and goes on from there. An earlier one has gone on already. */

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads who the rows of a table with invented ids are: their UNIQUE values, as they stand in these tables. */
 record Names(Tables now, Rel rel) {
     boolean isClaimed(State state) {
-        return state.name() != null || state.lives(rel).stream().anyMatch(life -> life.isLive() || life.isHidden);
+        return state.name() != null || hasRow(state);
+    }
+
+    boolean hasRow(State state) {
+        return state.lives(rel).stream().anyMatch(life -> life.isLive() || life.isHidden);
     }
 
     /** The UNIQUE values that its claims give, or null. */

@@ -154,10 +154,10 @@ final class News {
             Target.Formula formula = target.formulas[column];
             if (formula.place() == target.place()
                     && translation.identity(column).cell() instanceof Cell key
-                    && key.isCorrection()
+                    && !key.isInsert()
                     && destination.isCorrectedInTheRow(column)
                     && !destination.isOnlyRenamed(formula)) {
-                say(to, formula, new ArrayList<>(List.of(key)));
+                say(to, formula, new ArrayList<>(List.of(key.asCorrection())));
             }
         }
     }
@@ -245,7 +245,7 @@ final class News {
             for (Cell cell = (claim.member().isNone() ? claim : claim.datedBy(claim.member())).cell(formula.column());
                     cell != null;
                     cell = cell.next()) {
-                if (translation.stands(cell, formula)
+                if ((!cell.isTombstone() && translation.stands(cell, formula))
                         || (isReturn && speaker.saidLast(given) && translation.cannotReplace(cell, formula))) {
                     standing = standing.isEmpty() ? new LinkedHashMap<>(2) : standing;
                     standing.merge(
@@ -277,9 +277,7 @@ final class News {
                     : speaker.plan.timetable.start(rule.changed, rule.version.number(), target.peer);
             cells.removeIf(cell -> !isKept(cell, formula)
                     || (Tau.max(ghost.left, cell.age()).isBefore(since) && !speaker.hasSent(target.peer, cell)));
-            if (!isReturn
-                    && ghost.left.isAtLeast(
-                            speaker.plan.timetable.start(rule.added, rule.version.number(), target.peer))) {
+            if (ghost.left.isAtLeast(speaker.plan.timetable.start(rule.added, rule.version.number(), target.peer))) {
                 cells.addAll(translation.undoneSince(formula));
             }
         }

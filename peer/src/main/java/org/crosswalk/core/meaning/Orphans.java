@@ -36,7 +36,10 @@ final class Orphans {
                         .noneMatch(life -> life.births.has(mark.birth())
                                 && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
                                         || heir(rel, new Image.Piece(key, life)) != null)));
-        return Stream.concat(corrections, MissedUpdates.in(state, rel, world).stream())
+        return Stream.concat(
+                        corrections,
+                        MissedUpdates.in(state, rel, world, ghost -> heir(rel, new Image.Piece(key, ghost)) != null)
+                                .stream())
                 .toList();
     }
 

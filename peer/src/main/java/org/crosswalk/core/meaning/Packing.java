@@ -19,6 +19,9 @@ public final class Packing {
     private static final int MOST_REMEMBERED = 24;
     private static final int ABSENT = 7;
     private static final int GONE = 6;
+    /** In the place of a head: what the cell has {@link Cell#seen} comes first. */
+    private static final int SEEN = 5;
+
     private static final int HAS_NEXT = 32;
     private static final int IS_PLAIN = 64;
     private static final int HAS_NEEDS = 128;
@@ -86,6 +89,9 @@ public final class Packing {
             out.octet(cell == null ? ABSENT : GONE);
             return;
         }
+        if (cell.seen().size() > 0) {
+            write(out.octet(SEEN), cell.seen());
+        }
         boolean hasNeeds = cell.needs().size() > 0;
         boolean isPlain = cell.age().equals(cell.author())
                 && cell.causes().size() == 1
@@ -129,6 +135,8 @@ public final class Packing {
         if (head == ABSENT || head == GONE) {
             return head == ABSENT ? null : Cell.GONE;
         }
+        Stamps seen = head == SEEN ? readStamps(in) : Stamps.NONE;
+        head = head == SEEN ? in.octet() : head;
         boolean isPlain = (head & IS_PLAIN) != 0;
         int tag = in.octet();
         Content value = tag == LongTexts.TAG && in.texts != null ? in.texts.read(in) : readValue(in, tag);
@@ -151,6 +159,7 @@ public final class Packing {
                 taint,
                 route,
                 saw,
+                seen,
                 (head & HAS_NEXT) != 0 ? readCell(in) : null);
     }
 

@@ -69,6 +69,7 @@ final class Provenance {
         Taint taint = taint();
         Tau latest = latest();
         Cell support = exists.by(translation.extend(route, target.gathers).plus(target.place()), taint);
+        support = target.canMove && exists.seen().size() > 0 ? support.having(exists.seen()) : support;
         return new Claim(to.birth(), support, homes, latest, depth(), flags(to, taint, latest), Tau.NONE, cells);
     }
 
@@ -214,7 +215,8 @@ final class Provenance {
         if (!target.canMove) {
             return false;
         }
-        boolean isMoved = witness.part().life().isMoved(witness.statement());
+        boolean isMoved = witness.part().life().isMoved(witness.statement())
+                || !witness.storedKey().equals(witness.part().key());
         for (int column : target.identity) {
             isMoved |= !translation.identity(column).cell().isInsert();
         }

@@ -216,12 +216,14 @@ public final class Rel {
                         || life.isMoved()
                         || !life.patches.isEmpty()
                         || !life.clearings.isEmpty()
+                        || (!life.isLive() && life.isEdited())
                         || (life.statements.getFirst().claim().birth().isNone()
                                 && !life.statements.getFirst().claim().is(Claim.DEDUCED)
                                 && key.length < width)
                         || (!life.marks.isEmpty()
-                                && life.marks.stream()
-                                        .anyMatch(mark -> mark.cell().isCorrection())));
+                                && (life.isDeleted
+                                        || life.marks.stream()
+                                                .anyMatch(mark -> mark.cell().isCorrection()))));
     }
 
     /** Only to be asked before the first row is stored. It uses all the columns that are offered. */

@@ -2,11 +2,13 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +168,15 @@ public final class State {
     public @Nullable Life live(Rel rel) {
         List<Life> lives = lives(rel);
         return !lives.isEmpty() && lives.get(0) instanceof Life first && first.isLive() ? first : null;
+    }
+
+    /** By column, where corrections put the row of this birth, or would if it were there. Empty if they leave it under this key. */
+    public Map<Integer, Value> correctedKey(Rel rel, Tau birth) {
+        return lives(rel).stream()
+                .filter(life -> life.births.has(birth))
+                .findFirst()
+                .map(life -> CorrectedKey.of(rel, life))
+                .orElse(Map.of());
     }
 
     /** A claim that only says what this key's placeholder names, or null. */

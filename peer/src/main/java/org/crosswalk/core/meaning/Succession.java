@@ -23,7 +23,7 @@ final class Succession {
             for (Image.Piece ghost : p < present || (rel.naming != null && Tables.contains(ghosts, parts.get(p)))
                     ? ghosts
                     : List.<Image.Piece>of()) {
-                if (isSameRow(ghost.life(), life)
+                if (Sameness.hasEditsOf(life, ghost.life(), world, rel)
                         && !ghost.key().equals(parts.get(p).key())
                         && !Tables.contains(parts, ghost)) {
                     parts.add(ghost);
@@ -41,31 +41,16 @@ final class Succession {
         }
     }
 
-    /** Two spellings of one key are one row if they were there together. A deleted row is no other, whoever has its name now. */
-    private boolean isSameRow(Life ghost, Life life) {
-        boolean haveMet = (ghost.left.isAfter(life.since) && ghost.since.isBefore(life.left))
-                || (ghost.left.equals(life.since) && rel.naming != null);
-        return !ghost.isDeleted && (ghost.births.has(life.birth) || (haveMet && !ghost.isDead && !hasMovedOn(ghost)));
-    }
-
-    /** Its edits are then its heir's. */
-    private boolean hasMovedOn(Life ghost) {
-        return ghost.isEdited()
-                && world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
-                        .flatMap(key -> world.state(rel, key).lives(rel).stream())
-                        .toList()
-                        .stream()
-                        .anyMatch(heir ->
-                                heir.birth.equals(ghost.birth) && heir.isMoved() && heir.since.equals(ghost.left));
-    }
-
     /** What mappings have said since of a row that was deleted here counts in the row that has its name now. */
     void addWhatHiddenRowsHear(List<Image.Piece> parts, List<Image.Piece> ghosts) {
         Tau since = parts.getFirst().life().since;
         for (Image.Piece ghost : ghosts) {
             if (ghost.life().isHidden
                     && !Tables.contains(parts, ghost)
-                    && ghost.life().asHeardAfter(Tau.max(since, ghost.life().left), rel) instanceof Life heard) {
+                    && ghost.life()
+                                    .asHeardAfter(
+                                            Tau.max(since, Tau.min(ghost.life().deletedAt, ghost.life().left)), rel)
+                            instanceof Life heard) {
                 parts.add(new Image.Piece(ghost.key(), heard));
             }
         }

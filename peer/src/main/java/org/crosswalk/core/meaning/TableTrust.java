@@ -68,7 +68,12 @@ final class TableTrust {
         return order != 0 ? order : Integer.compare(one.hashCode(), other.hashCode());
     }
 
+    /** No rank keeps a row from following its parent, or from moving where it is edited. */
     boolean beatsInsert(Cell correction, Cell insert) {
-        return trusts(correction) && correction.age().isAfter(insert.age()) && compareStrength(correction, insert) < 0;
+        return trusts(correction)
+                && correction.age().isAfter(insert.age())
+                && (correction.verb() == Cell.Verb.CASCADE
+                        || correction.route().size() == 1
+                        || compareStrength(correction, insert) < 0);
     }
 }

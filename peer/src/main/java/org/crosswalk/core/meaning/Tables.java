@@ -119,8 +119,19 @@ public final class Tables {
         Succession succession = new Succession(world, rel);
         List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
         succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
-        succession.addWhatHiddenRowsHear(parts, named);
+        assert Sameness.inheritsNothingDeleted(parts) : "a deleted row's edits pass to another";
+        succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
         return merged(rel, parts, stating);
+    }
+
+    /** A hidden row may have had this one's id, and got another name since. */
+    private List<Image.Piece> hiddenNamesakes(Rel rel, List<Image.Piece> ghosts, List<Image.Piece> parts, int stating) {
+        Names names = new Names(this, rel);
+        return State.minus(
+                ghosts,
+                ghost -> !ghost.life().isHidden
+                        || !names.nameOf(merged(rel, List.of(ghost), 1))
+                                .equals(names.nameOf(merged(rel, parts, stating))));
     }
 
     private Image merged(Rel rel, List<Image.Piece> parts, int stating) {

@@ -45,7 +45,7 @@ final class Transition {
                 next.inputs,
                 input -> input.equals(old)
                         || (buries
-                                && isCopyOf(input.claim(), body.birth())
+                                && Sameness.isCopyOf(input.claim(), body.birth())
                                 && input.claim().root().equals(body.root())));
         if (buries && old != null && !next.marks.isEmpty()) {
             next.marks = State.minus(
@@ -78,13 +78,6 @@ final class Transition {
                 && others.stream()
                         .allMatch(other ->
                                 !other.age().equals(replaced.age()) || rel.trust.compareStrength(replaced, other) < 0);
-    }
-
-    private static boolean isCopyOf(Claim claim, Tau birth) {
-        return claim.birth().equals(birth)
-                && claim.depth() > 0
-                && claim.latest().isSome()
-                && !claim.is(Claim.LINGERS);
     }
 
     /** Repeating is no news, unless something else has been said since. */
@@ -120,11 +113,11 @@ final class Transition {
         boolean hasLeft = next.hasDeparted(former.birth)
                 || (newcomer.is(Claim.MOVED)
                         && former.statements.stream()
-                                .anyMatch(support -> isCopyOf(support.claim(), former.birth)
+                                .anyMatch(support -> Sameness.isCopyOf(support.claim(), former.birth)
                                         && next.statementOf(support.source()) == null));
         if (hasLeft) {
             next.inputs = next.inputs.stream()
-                    .map(input -> isCopyOf(input.claim(), former.birth)
+                    .map(input -> Sameness.isCopyOf(input.claim(), former.birth)
                                     && input.members().size() == 0
                             ? Statement.of(input.source(), input.claim().flagged(Claim.DISPLACED))
                             : input)
@@ -186,6 +179,12 @@ final class Transition {
                     plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, true));
         }
         if (life == null || (!isOwn && next.txn.origin() == rel.peer)) {
+            return;
+        }
+        if (body.is(Claim.OWN_ROW_ALONE) && life.isLive() && !life.isOnlyOwn() && life.births.has(body.birth())) {
+            // Like an accepted delete, it ends what was entered here and hides nothing.
+            next.erasures =
+                    plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, false));
             return;
         }
         if (isOwn || rel.trust.acceptsDeletesOf(next.txn)) {

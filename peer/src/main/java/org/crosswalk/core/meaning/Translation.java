@@ -97,6 +97,10 @@ final class Translation {
         Stamps causes = Stamps.NONE;
         for (Spot spot : formula.reads()) {
             for (Cell cell : derivation.read(spot)) {
+                if (formula.reads().size() == 1 && cell.kind() == Cell.Kind.NULL && isEntered(sent)) {
+                    // An accepted NULL leaves the edit in its cell, but not its value.
+                    continue;
+                }
                 if (!formula.owners().contains(spot)
                         ? !isCopyOf(cell, formula.place())
                                 && (witness.part().life().isLive() || !cell.route().isCopy)

@@ -42,6 +42,10 @@ public final class Trusts {
         return named.ranked().get(origin);
     }
 
+    public boolean hasRanks() {
+        return !named.ranked().isEmpty();
+    }
+
     /** The deletes that a peer passes on, since somebody may accept them. */
     public Grants heededAt(String peer) {
         Map<Integer, Tau> all = new HashMap<>(named.heededByAll());

@@ -62,6 +62,14 @@ public final class Event {
         return copy;
     }
 
+    /** Likewise, at another time. */
+    public Event at(Tau other) {
+        Event copy = new Event(other, txn, source, kind, body, counted);
+        copy.born = born;
+        copy.died = died;
+        return copy;
+    }
+
     public State appliedTo(State state, Rel rel) {
         return state.next(rel, tau, source, kind, body);
     }

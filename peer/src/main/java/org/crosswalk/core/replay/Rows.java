@@ -212,20 +212,27 @@ public final class Rows {
 
     /** The items after all their events, as mappings see them. */
     public World present() {
+        return at(Row::state);
+    }
+
+    private World at(Function<Row, State> moment) {
         return new World() {
             @Override
             public State state(Rel rel, List<Value> key) {
-                return get(rel, key).state();
+                return moment.apply(get(rel, key));
             }
 
             @Override
             public List<List<Value>> find(Access access, List<Value> values) {
-                return keys(access, values, Row::state);
+                return keys(access, values, moment);
             }
 
             @Override
             public World before(Tau txn) {
-                throw new UnsupportedOperationException("it has only the present");
+                return at(row -> {
+                    reach(row, txn.previous());
+                    return row.stateAt(txn.previous());
+                });
             }
         };
     }

@@ -15,6 +15,7 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Seen;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.program.Numbers;
@@ -254,7 +255,7 @@ final class RowHistory {
                 .collect(Collectors.toSet());
         return own.stream()
                 .flatMap(event -> Authorship.cells(event.body, column))
-                .filter(edit -> edit.saw().isAtLeast(value.age()) && !undone.contains(edit.author()))
+                .filter(edit -> Seen.isReplacedBy(value, edit, plan.atlas) && !undone.contains(edit.author()))
                 .map(Cell::author)
                 .min(Tau::compareTo);
     }

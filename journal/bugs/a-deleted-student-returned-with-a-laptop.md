@@ -1,0 +1,11 @@
+# A deleted student returned with a laptop
+
+**Found by** a tester who had not written the code.
+
+**How it showed.** An acknowledged delete was lost when a laptop came back that had done nothing.
+
+**Cause.** Her campus saw her as one row with her deleted predecessor, whose end the absent laptop had yet to accept. The delete named the older birth alone.
+
+**Fix.** It also names the latest birth among the row's copies.
+
+**Test.** `4-a-delete-ends-a-row-that-showed-as-one-with-its-predecessor`.

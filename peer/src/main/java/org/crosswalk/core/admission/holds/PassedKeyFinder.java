@@ -1,0 +1,73 @@
+package org.crosswalk.core.admission.holds;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.PassedKeys;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the test of {@link PassedKeys} to the children that a row's change may concern. */
+record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints, Blame blame, boolean needsCulprits) {
+    void find(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        for (Reference reference : constraints.of(item.row.rel).parents()) {
+            if (reference.child().differ(sound, item.now()) && mayPassOn(reference)) {
+                test(item.row, reference, faults);
+            }
+        }
+        for (Reference reference : constraints.of(item.row.rel).children()) {
+            if (reference.parent().of(sound) instanceof Value[] values
+                    && (reference.parent().differ(sound, item.now()) || item.mayBeAnotherRow())
+                    && mayPassOn(reference)
+                    && !constraints.having(reference.parent(), values, 1).isEmpty()) {
+                constraints
+                        .having(reference.child(), values, Integer.MAX_VALUE)
+                        .forEach(child -> test(child, reference, faults));
+            }
+        }
+    }
+
+    private boolean mayPassOn(Reference reference) {
+        return visibility.hasHolds()
+                || !reference.parent().access().isKey()
+                || rows.hasMoves(reference.parent().rel());
+    }
+
+    /** A heavy parent does not stay in the heap. */
+    private void test(Row child, Reference reference, List<Fault> faults) {
+        long bulk = rows.bulkRead();
+        rows.glance(() -> {
+            Tables shown = visibility.tables();
+            if (shown.row(child.rel, child.key) instanceof Image image
+                    && reference.child().of(image.values()) instanceof Value[] values
+                    && new PassedKeys(shown, rows.present()).hasChangedHands(image, reference.declared())) {
+                return faults.add(fault(child, reference, values));
+            }
+            return rows.bulkRead() == bulk;
+        });
+    }
+
+    private Fault fault(Row child, Reference reference, Value[] values) {
+        int[] columns = reference.child().columns();
+        Row holder = constraints.having(reference.parent(), values, 1).getFirst();
+        List<Row> weighed = new ArrayList<>(blame.items(child, columns));
+        weighed.addAll(blame.formerParents(reference.parent(), values));
+        return new Fault(
+                "foreign_key",
+                "a row of " + child.rel.table.title() + " refers to "
+                        + reference.parent().describe(values) + ", which would be another row than it was entered for",
+                child,
+                needsCulprits
+                        ? blame.worse(
+                                blame.writer(child, columns),
+                                blame.writer(holder, reference.parent().columns()))
+                        : Tau.NONE,
+                weighed);
+    }
+}

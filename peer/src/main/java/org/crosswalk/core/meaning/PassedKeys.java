@@ -1,0 +1,103 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Arrays;
+import java.util.List;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the children whose reference leads to another row than their author meant, since a number has passed from one row to another. That
+ * is a broken foreign key like any other, or an exam would show under the wrong student.
+ *
+ * @param shown what readers see
+ * @param whole the same peer with nothing hidden
+ */
+public record PassedKeys(Tables shown, World whole) {
+    /** What a new child's support notes of its parent: the birth of one that another peer may have renumbered unseen. */
+    public static Stamps toNote(Image parent) {
+        return parent.own() == null && isEntered(parent) ? Stamps.of(parent.life().birth) : Stamps.NONE;
+    }
+
+    /** A row that is only gathered from others is nothing but its key. */
+    private static boolean isEntered(Image row) {
+        return row.support().latest().isSome();
+    }
+
+    /** Whether a child would now belong to a later holder of its parent's number. */
+    public boolean hasChangedHands(Image child, Table.ForeignKey reference) {
+        Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
+        List<Cell> cells = Arrays.stream(access.columns())
+                .mapToObj(column -> child.winner(
+                        reference.columns().get(reference.parentColumns().indexOf(column))))
+                .toList();
+        Stamps meant = cells.stream().allMatch(Cell::isInsert)
+                ? child.support().support().seen()
+                : Stamps.NONE;
+        if (!(parent(shown, access, cells) instanceof Image holder)
+                || holder.parts().stream().anyMatch(part -> meant.any(part.life().births::has))) {
+            return false;
+        } else if (meant.size() > 0 && hasLeft(meant, access, cells)) {
+            return true;
+        }
+        Tau written = since(child, cells);
+        Tau taken = since(
+                holder, Arrays.stream(access.columns()).mapToObj(holder::winner).toList());
+        if (taken.isEdition()
+                || taken.isAtMost(written)
+                || !(parent(after(written), access, cells) instanceof Image then)
+                || Sameness.shareABirth(then, holder)) {
+            return false;
+        }
+        // Whoever passes a number on decides what becomes of the own children. But a hold may keep one that was
+        // deleted.
+        boolean isOnlyKept =
+                !(after(taken).current(child) instanceof Image row && row.life().isLive());
+        return (isOnlyKept && isEntered(then) && isEntered(holder))
+                || (!isBy(taken.origin(), cells) && wasRenamed(then, after(taken)));
+    }
+
+    private static boolean isBy(int peer, List<Cell> reference) {
+        return reference.stream().anyMatch(cell -> cell.author().origin() == peer);
+    }
+
+    /** Whether a row of one of these births has had the number, and has gone on under another. */
+    private boolean hasLeft(Stamps births, Access access, List<Cell> reference) {
+        List<Value> spelled = reference.stream().map(Cell::value).toList();
+        return (access.isKey() ? List.of(spelled) : shown.keys(access, spelled))
+                .stream()
+                        .flatMap(key -> shown.world.state(access.rel(), key).lives(access.rel()).stream())
+                        .anyMatch(life -> !life.isLive()
+                                && births.has(life.birth)
+                                && Sameness.hasMovedOn(shown.world, access.rel(), life));
+    }
+
+    private static Tau since(Image row, List<Cell> cells) {
+        return cells.stream()
+                .map(cell -> Tau.max(cell.age(), cell.needs().last()))
+                .reduce(row.life().since, Tau::max)
+                .txn();
+    }
+
+    /** References are read as they are spelled, since a code may have stood for another id. */
+    private static @Nullable Image parent(Tables tables, Access access, List<Cell> reference) {
+        List<Value> values = reference.stream()
+                .map(cell -> tables.binding.resolve(cell.value()))
+                .toList();
+        return tables.find(access, values).stream()
+                .filter(row -> row.at(access.columns()).equals(values))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Tables after(Tau txn) {
+        return new Tables(shown.plan, whole.before(txn.inRound(Tau.ROUNDS)));
+    }
+
+    /** One that was deleted instead may only have been entered again. */
+    private static boolean wasRenamed(Image former, Tables later) {
+        return later.current(former) instanceof Image row
+                && (row.life().isLive() || Sameness.hasMovedOn(later.world, row.rel(), row.life()));
+    }
+}

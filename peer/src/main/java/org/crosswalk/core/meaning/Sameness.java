@@ -1,0 +1,78 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.model.value.Tau;
+
+/**
+ * Decides whether two lives are one row. A row is known by its birth. Two of different births are one only if they have had one name at the
+ * end of one transaction, so taking over a name inherits nothing: no id, no edit and no child.
+ */
+final class Sameness {
+    private Sameness() {}
+
+    /** Whether two rows, perhaps of different moments, go back to one insert. */
+    static boolean shareABirth(Image one, Image other) {
+        return one.parts().stream()
+                .anyMatch(part -> other.parts().stream()
+                        .anyMatch(theirs -> theirs.life().births.any(part.life().births::has)));
+    }
+
+    /** Whether a row came to another key as it left this one. */
+    static boolean hasMovedOn(World world, Rel rel, Life ghost) {
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+                .flatMap(key -> world.state(rel, key).lives(rel).stream())
+                .toList()
+                .stream()
+                .anyMatch(heir -> isHeir(heir, ghost));
+    }
+
+    static boolean isHeir(Life heir, Life ghost) {
+        return heir.birth.equals(ghost.birth)
+                && heir.isMoved()
+                && (heir.since.equals(ghost.left) || heir.arrivals.has(ghost.left));
+    }
+
+    /** Whether a row has the edits of a ghost under another spelling of its key. One that has moved on has taken them along. */
+    static boolean hasEditsOf(Life life, Life ghost, World world, Rel rel) {
+        boolean haveMet = (ghost.left.isAfter(life.since) && ghost.since.isBefore(life.left))
+                || (ghost.left.equals(life.since) && rel.naming != null);
+        return !ghost.isDeleted
+                && (ghost.births.has(life.birth)
+                        || (haveMet && !ghost.isDead && !(ghost.isEdited() && hasMovedOn(world, rel, ghost))));
+    }
+
+    /** Whether a row was another than the ghost for as long as that lived, and has only taken over its name. */
+    static boolean hasTakenOver(Life holder, boolean isRenamed, Life ghost) {
+        return (ghost.isDead || isRenamed || holder.isMoved())
+                && !holder.births.has(ghost.birth)
+                && holder.birth.isBefore(ghost.left);
+    }
+
+    /** Whether a row is the ghost under a new key, and nobody has entered it anew. A delete of the one is then a delete of the other. */
+    static boolean isOnlyRenamed(Life heir, Life ghost) {
+        return heir.birth.equals(ghost.birth)
+                && heir.births.size() == 1
+                && heir.isMoved()
+                && heir.entered().equals(ghost.entered())
+                && heir.statements.getFirst().isOwn()
+                        == ghost.statements.getFirst().isOwn();
+    }
+
+    /** Whether a support is a copy of the row with this birth, and so ends or moves with that. */
+    static boolean isCopyOf(Claim claim, Tau birth) {
+        return claim.birth().equals(birth)
+                && claim.depth() > 0
+                && claim.latest().isSome()
+                && !claim.is(Claim.LINGERS);
+    }
+
+    /** Whether each part of a row that was deleted has the birth of a part before it. */
+    static boolean inheritsNothingDeleted(List<Image.Piece> parts) {
+        return IntStream.range(0, parts.size()).allMatch(place -> {
+            Life life = parts.get(place).life();
+            return !(life.isDead || life.isDeleted)
+                    || parts.subList(0, place).stream().anyMatch(heir -> life.births.has(heir.life().birth));
+        });
+    }
+}
