@@ -8,6 +8,7 @@ import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new mapping brings, and what it must not send. */
 class AddedByAnEditionTest {
@@ -95,6 +96,21 @@ class AddedByAnEditionTest {
         story.apply(NORTH_SOUTH, NORTH_WEST).loseDisk("north").loseDisk("west");
         assertThat(story.exams("west")).isEqualTo("e1 NOW");
         assertThat(story.heardBy("west")).doesNotContain("PAST");
+    }
+
+    @Test
+    @ExpectedToFail("a neighbour that recovers too cannot say with which edition it had met this peer")
+    void norIfANeighbourLosesItsDiskToo() {
+        String northEast = copy("north", "east");
+        Story story = new Story(NORTH_SOUTH, northEast);
+        story.host("north").skewClock(HOUR_MS);
+        story.put("north", "exam", "e1", "PAST").grade("north", "e1", "NOW");
+        story.host("north").wipe();
+        story.host("east").wipe();
+
+        story.apply(NORTH_SOUTH, northEast, NORTH_WEST);
+
+        assertThat(story.heardBy("west").indexOf("PAST")).isNegative();
     }
 
     private static String heardFromAClockAhead(long stampAheadMs) {

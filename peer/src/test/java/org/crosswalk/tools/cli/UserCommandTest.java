@@ -16,6 +16,7 @@ import org.crosswalk.host.process.RunningPeer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserCommandTest extends WithClerks {
     @Test
@@ -95,6 +96,22 @@ class UserCommandTest extends WithClerks {
         assertThat(bo.get("/v1/status")).startsWith("401");
         new People(Credentials.of(registry.folder, "north")).remove("ada");
         assertThat(run(0, "user", "list", spare, "north")).doesNotContain("ada");
+    }
+
+    @Test
+    @ExpectedToFail("a spare does not learn that the peer has gone on without it")
+    void aSpareThatWasMovedAwayBringsNobodyBack() throws Exception {
+        Clerk ada = clerk("ada", GRADES);
+        registry.stop("north");
+        registry.ok("bundle", "north", scratch.resolve("made"));
+        Path spare = Files.move(scratch.resolve("made"), scratch.resolve("spare"));
+        registry.restart("north", scratch.resolve("north"));
+        new People(Credentials.of(registry.folder, "north")).remove("ada");
+        registry.stop("north");
+
+        try (var _ = RunningPeer.start(spare, registry.network, "north", scratch.resolve("north"))) {
+            assertThat(ada.get("/v1/status")).startsWith("401");
+        }
     }
 
     @ParameterizedTest
