@@ -4,7 +4,9 @@ import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.model.value.Value;
 
@@ -48,6 +50,35 @@ record ReportCardsAreWhole() implements Checker {
         });
     }
 
+    /** It is as the last of these transactions left it, but that later ones may have passed an undo which waits. */
+    private static boolean fits(ReportCard now, List<ReportCard> history) {
+        ReportCard last = history.getLast();
+        return now.equals(last)
+                || (now.pupils().equals(last.pupils())
+                        && now.marks().keySet().equals(last.marks().keySet())
+                        && IntStream.range(0, ReportCard.SUBJECTS.size())
+                                .allMatch(subject -> now.points()
+                                                .get(subject)
+                                                .equals(last.points().get(subject))
+                                        || wasUndone(now.points().get(subject), subject, history)));
+    }
+
+    /** Whether a mark was last changed by the undo of this value, and that is not the last transaction. */
+    private static boolean wasUndone(Value value, int subject, List<ReportCard> history) {
+        List<ReportCard> cards =
+                history.stream().filter(card -> !card.equals(ReportCard.NONE)).toList();
+        List<Value> marks =
+                cards.stream().map(card -> card.points().get(subject)).toList();
+        int changed = marks.size() - 1;
+        while (changed > 0 && marks.get(changed - 1).equals(marks.getLast())) {
+            changed--;
+        }
+        return changed >= 2
+                && changed < cards.size() - 1
+                && cards.get(changed).equals(cards.get(changed - 2))
+                && marks.get(changed - 1).equals(value);
+    }
+
     private String author(long file, Ring ring) {
         return peers(ring).get((int) (file / Secretary.FILES));
     }
@@ -61,13 +92,15 @@ record ReportCardsAreWhole() implements Checker {
         histories.forEach((file, history) -> {
             int before = reached.getOrDefault(file, 0);
             ReportCard now = shown.getOrDefault(file, ReportCard.NONE);
-            int further = history.subList(before, history.size()).indexOf(now);
-            if (further < 0) {
+            OptionalInt next = IntStream.range(before, history.size())
+                    .filter(last -> fits(now, history.subList(0, last + 1)))
+                    .findFirst();
+            if (next.isEmpty()) {
                 complain.accept("file %d %s: %s after %s"
                         .formatted(
                                 file, history.contains(now) ? "goes back" : "shows in part", now, history.get(before)));
             }
-            reached.put(file, before + Math.max(0, further));
+            reached.put(file, next.orElse(before));
         });
         Map<Value, Value> notes = new HashMap<>();
         for (List<Value> mark : tables.rows("mark").values()) {
