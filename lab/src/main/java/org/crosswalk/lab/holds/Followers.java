@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -133,6 +134,8 @@ record Followers(Reading reading) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
+            } else if (dropsAKeptValue(input)) {
+                return Optional.of("takes a value from " + row + " that only a hold keeps, and that it does not beat");
             } else if (endsAHeldMove(input)) {
                 return Optional.of("ends " + row + ", which a held one has moved there");
             } else if (meetsAKeptKey(input)) {
@@ -177,6 +180,39 @@ record Followers(Reading reading) {
     private static State before(Input input, Receiver peer) {
         return peer.before(input.tau().txn())
                 .state(input.item().rel(), input.item().key());
+    }
+
+    private boolean dropsAKeptValue(Input input) {
+        if (input.kind() != State.CHANGE
+                || input.item().rel().isBindings()
+                || !input.body().isForReaders()
+                || !(before(input, reading.shown()).statementOf(input.source()) instanceof Statement seen)
+                || !(before(input, reading.whole()).statementOf(input.source()) instanceof Statement said)) {
+            return false;
+        }
+        for (int column = 0; column < input.body().cells().length; column++) {
+            for (Cell kept = seen.claim().cell(column);
+                    kept != null && input.body().cell(column) != null;
+                    kept = kept.next()) {
+                if (kept.kind() == Cell.Kind.ENTERED
+                        && kept.author().origin() != input.tau().origin()
+                        && strongAs(kept, said.claim().cell(column), input)
+                                .noneMatch(other -> other.kind() != Cell.Kind.NULL)
+                        && strongAs(kept, input.body().cell(column), input)
+                                .findAny()
+                                .isEmpty()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static Stream<Cell> strongAs(Cell value, @Nullable Cell chain, Input at) {
+        Rel rel = at.item().rel();
+        return Stream.iterate(chain, Objects::nonNull, Cell::next)
+                .filter(other ->
+                        !other.age().isBefore(value.age()) && rel.rank(other.author()) >= rel.rank(value.author()));
     }
 
     private boolean endsAHeldMove(Input input) {

@@ -95,7 +95,8 @@ final class HeldWith {
                         .filter(kept -> kept.kind() == Cell.Kind.ENTERED
                                 && kept.author().origin() != update.txn.origin())
                         .anyMatch(kept -> rivals(said.cell(column))
-                                        .noneMatch(other -> other.value().isReal() && isOrBeats(rel, other, kept))
+                                        .noneMatch(
+                                                other -> other.kind() != Cell.Kind.NULL && isOrBeats(rel, other, kept))
                                 && rivals(update.body.cell(column)).noneMatch(other -> isOrBeats(rel, other, kept))));
     }
 
