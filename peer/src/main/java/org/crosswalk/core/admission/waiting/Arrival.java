@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     private final List<Unjudged> unjudged = new ArrayList<>(0);
     private final SetMultimap<Tau, Integer> undermined = HashMultimap.create(0, 1);
     private final Set<Tau> undoneEchoes = new TreeSet<>();
+    private final Set<Tau> movedBirths = new HashSet<>(0);
     private final RemovalChecks removals;
     private final @Nullable RepairTies ties;
     private long roundBegan;
@@ -110,7 +112,7 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
     /** Once all its changes are stored. */
     void finish(Collection<Tau> openRepairs) {
         for (Unjudged each : unjudged) {
-            if (!removals.leavesNoCopy(each.removal)) {
+            if (!removals.leavesNoCopy(each.removal) || removals.leavesMovedRow(each.removal, movedBirths)) {
                 each.ifCopyIsLeft.run();
             }
         }
@@ -219,6 +221,9 @@ public final class Arrival implements Replay.Filing, Supplier<Replay.Filing> {
         Tau edit = isRepeated ? NoticeWriter.birth(change) : Excuse.ofEdit(change.edit);
         if (Excuse.of(gate.plan(), change, edit, via) instanceof Excuse excuse) {
             add(write, excuse);
+        }
+        if (change.count > 0 && change.kind == State.START && change.body.is(Claim.MOVED)) {
+            movedBirths.add(change.body.birth());
         }
         if (change.count > 0
                 && !change.rel.isBindings()

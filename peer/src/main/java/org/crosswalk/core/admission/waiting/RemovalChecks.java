@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.waiting;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
@@ -78,6 +79,15 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
                         : earlierWords(now, removal.txn).findAny().isEmpty();
             default -> earlierWords(now, removal.txn).noneMatch(cell -> removal.body.exists() || cell.isCorrection());
         };
+    }
+
+    /** Whether one of these moves has left its row under the key that this ends. Another peer that has entered the row may still give it there. */
+    boolean leavesMovedRow(Removal end, Set<Tau> movedBirths) {
+        return end.kind == State.END
+                && !movedBirths.isEmpty()
+                && new Tables(plan, rows.present()).row(end.rel, end.key) instanceof Image left
+                && left.life().since().isBefore(end.txn)
+                && movedBirths.contains(left.life().birth());
     }
 
     /** An undo brings an older value back, which a copy of the undone one would still beat, and a copy of an undone NULL still end. */

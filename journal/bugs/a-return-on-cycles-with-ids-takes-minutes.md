@@ -1,0 +1,11 @@
+# Open: a return from an outage takes minutes on cycles with ids
+
+**Found by** a tester who had not written the code.
+
+**How it showed.** Seven campuses needed over a minute for 500 edits of 20 exams. Three with 240 stories of new keys came to rest after 103 s under format 12, and after 25 s under format 11, which ended with more holds and a stopped chase. Each is one run on a busy machine.
+
+**Cause.** It is processor time, and no wait. In virtual time the first case sends 18,558 changes, against 10,267 without an outage, and the second ends after 1.3 s. Each late edit of a parent runs all its children's speakers again, through all that has happened since. Those of deleted exams took half of the time in the first case, and 85% of all runs towards other peers said nothing new in the second.
+
+**Fix.** None. Letting an exam repeat its course's code from one fixed support, and not from the latest exam, saved 9% of the changes, and was not kept.
+
+**Test.** `OpenWaitsTest` and `FlatCaseTest` are expected to fail.
