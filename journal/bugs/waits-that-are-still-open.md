@@ -2,6 +2,5 @@
 
 | how it shows | found by | cause | test that is expected to fail |
 |---|---|---|---|
-| After a short outage, seven campuses in two diamonds that invent ids need over a minute for 500 small transactions | a tester who had not written the code | Each late transaction rewrites what was said of the later ones, round the cycles. In virtual time 150 edits sent 12,687 changes, and 500 had not ended after 200 s on a busy machine. Four fifths of that time went to running speakers again. [Pacing](../third-pacing.md) has what was tried | `OpenWaitsTest` |
 | A peer leaves before it has sealed a correction. A later edit that takes that value along, such as a new key, waits for it between connected peers | the fault test, tangled seed 9005 | Only its origin can seal a transaction, and nothing may show that is made from a hidden one | `OpenWaitsTest` |
 | With many rows stuck, a peer that has never had anything of their origin does not list them | reading | It hears of an outage only [as a guest](../third-pages.md), up to a fixed amount. Nothing later of that origin shows before it is told | `OpenWaitsTest` |
