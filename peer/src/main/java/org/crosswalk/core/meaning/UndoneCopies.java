@@ -17,7 +17,14 @@ final class UndoneCopies {
                 claim -> claim.depth() > 0 || !claim.exists(),
                 (column, cell) -> isPlainUpdate(rel, column, cell)
                         && cell.author().equals(undone)
-                        && cell.causes().has(undone));
+                        && cell.causes().has(undone)
+                        && inputs.stream().anyMatch(input -> tellsWhatWasBefore(input.claim(), column, undone)));
+    }
+
+    /** A row's origin goes on giving the value that was replaced, if there was one. A relay may have lost it. */
+    private static boolean tellsWhatWasBefore(Claim claim, int column, Tau undone) {
+        return (claim.exists() && claim.depth() <= 1)
+                || less(claim.cell(column), column, (_, cell) -> cell.author().equals(undone)) != null;
     }
 
     /** At its neighbour. A support that comes straight from the origin of this transaction has lost that origin's update, and has no later one. */
