@@ -16,8 +16,9 @@ import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Call;
+import org.crosswalk.model.value.Cast;
 import org.crosswalk.model.value.Expression;
-import org.crosswalk.model.value.Operator;
+import org.crosswalk.model.value.Type;
 
 /**
  * Follows the values that a new formula, default or type gives to old rows. They take nothing back until they come to a column that
@@ -68,8 +69,8 @@ final class NewValues {
         if (successors.isEmpty()) {
             return;
         }
-        if (mapping.conditions().stream().anyMatch(condition -> dividesAnew(mapping, condition))) {
-            removals.add("mapping " + mapping.name() + " selects by a division that is no longer one of integers");
+        if (mapping.conditions().stream().anyMatch(condition -> computesAnew(mapping, condition))) {
+            removals.add("mapping " + mapping.name() + " selects by a formula that the new type gives other results");
         }
         for (Mapping.Atom head : mapping.head()) {
             List<Integer> computedAnew = Coverage.computedAnew(mapping, head, successors);
@@ -77,7 +78,7 @@ final class NewValues {
                 Place place = new Place(mapping.target(), head.table().name(), column);
                 boolean isNew = terms(List.of(head), place)
                         .findAny()
-                        .map(formula -> dividesAnew(mapping, formula))
+                        .map(formula -> computesAnew(mapping, formula) || roundsAnew(mapping, formula, place))
                         .orElseGet(() -> hasNewDefault(place));
                 if (isNew || computedAnew.contains(column)) {
                     follow(place, mapping);
@@ -95,14 +96,43 @@ final class NewValues {
                                 .fitOrKeep(place.in(before).defaultValue()));
     }
 
-    private boolean dividesAnew(Mapping mapping, Expression formula) {
-        if (!(formula instanceof Call call) || call.operator() != Operator.DIVIDE) {
-            return formula.operands().stream().anyMatch(operand -> dividesAnew(mapping, operand));
+    /** A column with more decimals shows more of what it had rounded. */
+    private boolean roundsAnew(Mapping mapping, Expression formula, Place place) {
+        Type narrow = place.in(before).type();
+        if (narrow.kind() != Type.Kind.DECIMAL
+                || narrow.storesLike(place.in(after).type())) {
+            return false;
         }
-        return mapping.body().stream()
-                .flatMap(atom -> places(mapping.source(), atom, call.slots()))
-                .anyMatch(read ->
-                        read.in(before).type().kind() != read.in(after).type().kind());
+        return !(formula instanceof Expression.Variable)
+                || mapping.body().stream()
+                        .flatMap(atom -> places(mapping.source(), atom, formula.slots()))
+                        .map(read -> read.in(before).type())
+                        .anyMatch(read -> read.kind() != Type.Kind.INTEGER
+                                && (read.size() == 0 || read.scale() > narrow.scale()));
+    }
+
+    /** Whether a formula has another result for the same values, since a column that it reads has another type. */
+    private boolean computesAnew(Mapping mapping, Expression formula) {
+        return formula.operands().stream().anyMatch(operand -> computesAnew(mapping, operand))
+                || mapping.body().stream()
+                        .flatMap(atom -> places(mapping.source(), atom, formula.slots()))
+                        .anyMatch(read -> tellsApart(
+                                formula, read.in(before).type(), read.in(after).type()));
+    }
+
+    /** Integers divide to an integer, a text has all decimals, and a REAL is not exact. */
+    private static boolean tellsApart(Expression formula, Type narrow, Type wide) {
+        if (narrow.storesLike(wide)) {
+            return false;
+        } else if (formula instanceof Call call) {
+            return switch (call.operator()) {
+                case DIVIDE -> narrow.kind() != wide.kind();
+                case CONCAT -> true;
+                case ADD, SUBTRACT, MULTIPLY, REMAINDER -> wide.kind() == Type.Kind.REAL;
+                default -> false;
+            };
+        }
+        return formula instanceof Cast cast && cast.type().kind() == Type.Kind.TEXT;
     }
 
     /** An echo changes nothing in the tables that it came from. */

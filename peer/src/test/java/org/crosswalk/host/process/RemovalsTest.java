@@ -165,6 +165,34 @@ class RemovalsTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"g / 3, '5,2', 1", "g / 3, '5,1', 0", "g, '5,2', 0"})
+    void soDoMoreDecimalsWhereALaterMappingSelectsByARoundedValue(String formula, String digits, int causes) {
+        String rules = EXAMS.replace("grade: g).", "grade: " + formula + ").")
+                + "mapping passes: b.exam(id: i, grade: g), g >= 5.5 -> b.student(id: i).";
+
+        assertThat(Removals.of(new DefinitionChange(
+                        network(SCHEMA, rules, ""), network(SCHEMA.replace("4,1", digits), rules, ""))))
+                .hasSize(causes);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            g || '' = '3'          ; DECIMAL(4,1) ; 1
+            CAST(g AS TEXT) = '3'  ; DECIMAL(4,1) ; 1
+            g * 0.1 = 0.3          ; REAL         ; 1
+            g * 0.1 = 0.3          ; DECIMAL(4,1) ; 0
+            g > 3                  ; REAL         ; 0
+            """)
+    void orUnderAnyFormulaThatTellsTheTypesApart(String condition, String wider, int causes) {
+        String rule = EXAMS.replace(" ->", ", " + condition + " ->");
+
+        assertThat(Removals.of(new DefinitionChange(
+                        network(SCHEMA.replace("DECIMAL(4,1)", "INTEGER"), rule, ""),
+                        network(SCHEMA.replace("DECIMAL(4,1)", wider), rule, ""))))
+                .hasSize(causes);
+    }
+
     private static List<String> removals(String before, String after) {
         return Removals.of(new DefinitionChange(network(SCHEMA, before, ""), network(SCHEMA, after, "")));
     }
