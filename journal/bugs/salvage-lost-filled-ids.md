@@ -6,6 +6,6 @@
 
 **Cause.** Those placeholders are computed under the network's key at each read, and `salvage` ran under a throw-away key.
 
-**Fix.** It takes that key from any peer's credentials in the folder. **Still open** if all are lost: the store would have to keep a key.
+**Fix.** It takes that key from any peer's credentials in the folder. If all are lost, it reads the folder's copy for SQL, which was computed under the key. **Still open** if that is gone too, which `salvage` says. The store would have to keep the key, and with it every backup.
 
-**Test.** Two in `SalvageTest`, of which one is expected to fail.
+**Test.** `SalvageTest`, in which `andTheCopyForSqlToo` is expected to fail.

@@ -76,14 +76,26 @@ public record Credentials(Path folder) {
         return key(NETWORK_KEY);
     }
 
-    /** Returns whether the other has one that this user may read. */
+    /** Returns whether the other has one that this user may read, and that is not known to be damaged. */
     public boolean takeNetworkKeyOf(Credentials other) throws IOException {
-        Path theirs = other.folder.resolve(NETWORK_KEY);
-        if (Files.isReadable(theirs)) {
-            PrivateFiles.write(folder.resolve(NETWORK_KEY), Files.readString(theirs));
-            noteKeysAsWhole();
+        if (!other.hasSoundNetworkKey()) {
+            return false;
         }
-        return Files.isReadable(theirs);
+        PrivateFiles.write(folder.resolve(NETWORK_KEY), Files.readString(other.folder.resolve(NETWORK_KEY)));
+        noteKeysAsWhole();
+        return true;
+    }
+
+    private boolean hasSoundNetworkKey() {
+        try {
+            var _ = networkKey();
+            if (hasKeys()) {
+                requireWholeKeys();
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     public byte[] peerKey() throws IOException {

@@ -47,7 +47,7 @@ public final class Salvage {
      * @param held the lines of {@link #HELD_FILE}, which is written only if there are any
      * @param wasRecovering whether it had no tables, so that these come from its own log and what a backup had
      */
-    public record Outcome(SortedMap<String, Long> rows, int held, boolean wasRecovering) {}
+    public record Outcome(SortedMap<String, Long> rows, int held, boolean wasRecovering, boolean hadNetworkKey) {}
 
     public static final String HELD_FILE = "held/edits.csv";
 
@@ -68,8 +68,12 @@ public final class Salvage {
                 applied.copyTo(work);
             }
             new Issuer(work, alone).ensure(List.of(name));
-            takeNetworkKey(applied.folder(), Credentials.of(work, name));
+            boolean hasKey = takeNetworkKey(applied.folder(), Credentials.of(work, name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
+            if (!hasKey) {
+                // It has the rows as they were computed under the lost key.
+                original.copyTablesTo(work.resolve("data"));
+            }
             boolean wasRecovering;
             Network running = alone;
             SortedMap<String, Long> rows;
@@ -83,19 +87,20 @@ public final class Salvage {
                 rows = export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to);
                 held = peer.read(engine -> HeldEdits.of(engine, name));
             }
-            return new Outcome(rows, exportHeld(lines(held, running, name, work), to), wasRecovering);
+            return new Outcome(rows, exportHeld(lines(held, running, name, work), to), wasRecovering, hasKey);
         } finally {
             PrivateFiles.deleteAll(work);
         }
     }
 
     /** The placeholders of columns that a mapping leaves out are computed under it, and every peer has it. */
-    private static void takeNetworkKey(Path network, Credentials own) throws IOException {
+    private static boolean takeNetworkKey(Path network, Credentials own) throws IOException {
         for (String holder : Credentials.holdersIn(network)) {
             if (own.takeNetworkKeyOf(Credentials.of(network, holder))) {
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     private static void recover(RunningPeer peer, Network network) throws IOException, InterruptedException {

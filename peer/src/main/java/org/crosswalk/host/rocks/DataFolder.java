@@ -136,6 +136,9 @@ public final class DataFolder implements AutoCloseable {
      * would get new names, and under another peer key the log that its neighbours keep could not be read.
      */
     public void tieTo(Credentials credentials) throws IOException {
+        if (!Files.exists(store())) {
+            credentials.requireWholeKeys();
+        }
         Label label = Label.of(path);
         Label tied = tied(needsConversion() ? label.format() : FORMAT, credentials);
         if (!label.equals(tied)) {
@@ -161,13 +164,23 @@ public final class DataFolder implements AutoCloseable {
 
     /** Makes another data folder with this store, which must be closed, and ties that to other keys. */
     public void copyTo(Path other, Credentials credentials) throws IOException {
-        try (DataFolder copy = open(other, Label.of(path).peer());
-                Stream<Path> files = Files.list(store())) {
+        try (DataFolder copy = open(other, Label.of(path).peer())) {
             Label label = Label.of(path);
             new Label(label.format(), label.peer(), credentials.fingerprint()).writeTo(other);
-            PrivateFiles.createFolder(copy.store());
+            copyFiles(store(), copy.store());
+        }
+    }
+
+    /** Gives a folder that {@link #copyTo} has made this one's copy for SQL. */
+    public void copyTablesTo(Path other) throws IOException {
+        copyFiles(tables(), other.resolve(TABLES));
+    }
+
+    private static void copyFiles(Path from, Path to) throws IOException {
+        PrivateFiles.createFolder(to);
+        try (Stream<Path> files = Files.list(from)) {
             for (Path file : files.toList()) {
-                Files.copy(file, copy.store().resolve(file.getFileName()));
+                Files.copy(file, to.resolve(file.getFileName()));
             }
         }
     }

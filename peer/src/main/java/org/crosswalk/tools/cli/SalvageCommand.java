@@ -55,6 +55,13 @@ final class SalvageCommand implements Callable<Integer> {
                     .println("This folder was recovering. Those are only the rows that were entered at " + peer.name()
                             + ", as far as it had its log back, and those of a backup that it was restored from.");
         }
+        if (!outcome.hadNetworkKey()) {
+            spec.commandLine()
+                    .getOut()
+                    .println(
+                            "No folder in secrets/ has a sound network.key. Check the references that a mapping leaves out:"
+                                    + " if they have placeholders that no row has, add any peer's secrets and salvage again.");
+        }
         return 0;
     }
 }

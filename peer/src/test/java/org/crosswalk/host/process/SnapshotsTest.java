@@ -146,6 +146,23 @@ class SnapshotsTest {
         Files.writeString(key, (digits.startsWith("0") ? "1" : "0") + digits.substring(1));
 
         assertThatThrownBy(() -> start("north")).hasMessageContaining("is damaged");
+
+        Files.writeString(key, digits);
+        start("north", "south", "east");
+        await("it has recovered", () -> client("north").status().state().equals("ready"));
+    }
+
+    @Test
+    void theCopyNeverSaysThatItHasFailedWhileItRecovers() throws Exception {
+        putTheCopyBack();
+        start("north", "east");
+        await("it recovers", () -> client("north").status().state().equals("recovering"));
+
+        start("south");
+        for (String state = "recovering"; state.equals("recovering"); ) {
+            state = client("north").status().state();
+            assertThat(state).isIn("recovering", "ready");
+        }
     }
 
     @Test

@@ -173,9 +173,33 @@ class SalvageTest {
     }
 
     @Test
-    @ExpectedToFail("that column's placeholders are computed under the network's key")
     void alsoIfAllSecretsAreLost() throws Exception {
         fillInAnExaminer();
+        assertThatItStaysWithoutNetworkKeys();
+    }
+
+    @Test
+    @ExpectedToFail("that column's placeholders are computed under the network's key")
+    void andTheCopyForSqlToo() throws Exception {
+        fillInAnExaminer();
+        site.down();
+        PrivateFiles.deleteAll(site.data().resolve("south/tables"));
+        assertThatItStaysWithoutNetworkKeys();
+    }
+
+    @Test
+    void aDamagedNetworkKeyIsPassedOver() throws Exception {
+        fillInAnExaminer();
+        Path key = Credentials.of(site.net(), "north").folder().resolve("network.key");
+        String digits = Files.readString(key);
+        Files.writeString(key, (digits.startsWith("0") ? "1" : "0") + digits.substring(1));
+
+        salvage();
+
+        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
+    }
+
+    private void assertThatItStaysWithoutNetworkKeys() throws Exception {
         for (String holder : Credentials.holdersIn(site.net())) {
             Files.deleteIfExists(Credentials.of(site.net(), holder).folder().resolve("network.key"));
         }
