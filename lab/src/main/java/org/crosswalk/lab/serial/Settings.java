@@ -41,6 +41,14 @@ final class Settings {
 
     @Option(
             names = "--as-if-always",
-            description = "Count the runs that end otherwise than if all changes had come first.")
+            description = "Fail the runs that end otherwise than if all changes had come first.")
     boolean asIfAlways;
+
+    @Option(
+            names = "--then",
+            split = ",",
+            paramLabel = "ORDEAL",
+            description =
+                    "At the end, put each peer through these, which must change no answer: ${COMPLETION-CANDIDATES}.")
+    List<Ordeal> ordeals = List.of();
 }

@@ -20,7 +20,7 @@ import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
 
 /** Finds what changes of definition do that their user might not expect. */
-record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) implements FreshEngines.Redefinition {
+record Surprises(Scene scene, Map<Tau, Editions.Kind> kindAt) implements FreshEngines.Redefinition {
     /** These should leave all tables as they are. */
     private static final Set<Editions.Kind> IDLE =
             Set.of(Editions.Kind.KEEP, Editions.Kind.RETIRE_KEEP, Editions.Kind.LAPTOP, Editions.Kind.RENAME);
@@ -34,10 +34,7 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
         PLAIN.apply(bench, next);
         Editions.Kind kind = kindAt.get(edition.stamp());
         if (IDLE.contains(kind)) {
-            Contrast.of(kind + " changed tables", before, rows(bench, next, staying))
-                    .ifPresent(difference -> {
-                        throw new AssertionError(difference);
-                    });
+            requireSame(kind + " changed tables", before, rows(bench, next, staying));
         }
     }
 
@@ -46,13 +43,12 @@ record Surprises(long seed, Scene scene, Map<Tau, Editions.Kind> kindAt) impleme
         Log early = new Log(Editions.fromTheStart(log.network()), log.cluster(), log.entries());
         SequentialRun always = new SequentialRun(early);
         always.catchUp(early);
-        note("not as if always", rows(always), rows(run));
+        requireSame("not as if always", rows(always), rows(run));
     }
 
-    private void note(String what, Set<String> expected, Set<String> actual) {
+    private static void requireSame(String what, Set<String> expected, Set<String> actual) {
         Contrast.of(what, expected, actual).ifPresent(difference -> {
-            scene.count("SURPRISE: " + what, 1);
-            System.out.println("seed " + seed + " SURPRISE: " + difference);
+            throw new AssertionError(difference);
         });
     }
 

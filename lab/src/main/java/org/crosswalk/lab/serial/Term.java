@@ -70,6 +70,11 @@ final class Term implements Observer {
         cluster.runFor(RandomFaults.LONGEST_MS);
         cluster.runUntilQuiet();
         judge();
+        for (Ordeal ordeal : settings.ordeals) {
+            scene.hosts().stream()
+                    .filter(host -> host.engine().status().onOneDisk() == 0)
+                    .forEach(host -> ordeal.requireSameAnswers(scene, host));
+        }
     }
 
     @Override
@@ -107,7 +112,7 @@ final class Term implements Observer {
 
     private void judge() {
         Log log = Log.of(editions == null ? scene.network() : editions.network(), cluster);
-        Surprises surprises = new Surprises(seed, scene, editions == null ? Map.of() : editions.kinds());
+        Surprises surprises = new Surprises(scene, editions == null ? Map.of() : editions.kinds());
         Expectation expected = Expectation.of(log, surprises);
         expected.require(scene);
         if (settings.asIfAlways) {

@@ -104,9 +104,11 @@ final class Core {
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this, identity);
         restepping = new Restepping(this);
-        restepping.prepare();
         uptake.prepare();
-        holds.load(uptake::keepHistory);
+        holds.load(() -> {
+            restepping.prepare();
+            uptake.keepHistory();
+        });
         restepping.begin();
         uptake.finish();
         steps.takeFresh();
@@ -135,6 +137,13 @@ final class Core {
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo) {
         commits.log(stamp, changes, memo, Signature.NONE);
+    }
+
+    /** Logs changes that nobody could send again, in a wave that sends nothing. */
+    void logApart(List<Change> changes) {
+        Tau stamp = clock.forEdition();
+        log(stamp, changes, null);
+        delivery.outboxes.announce(delivery.outboxes.newRoot(stamp));
     }
 
     /** Logs some of what has been decided of limited laptops' changes, and returns whether there was any. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * stepped from the start, a page in each wave, and only what differs is sent.
  */
 final class Restepping {
-    private static final String MEANING = "meaning";
+
     private static final int ROWS_OF_A_PAGE = 2_000;
     private static final int DONE = Integer.MAX_VALUE;
 
@@ -30,7 +30,7 @@ final class Restepping {
     Restepping(Core core) {
         this.core = core;
         boolean hasRows = !core.meta.isRecovering && TakenEdition.read(core.batch) != null;
-        isOutdated = hasRows && core.batch.counter(MEANING) < Format.LAST_CHANGE_OF_MEANING;
+        isOutdated = hasRows && core.batch.counter(Format.MEANING_OF_STORE) < Format.LAST_CHANGE_OF_MEANING;
         if (core.batch.get(Space.RESTEPPED_UP_TO.key()) instanceof byte[] record) {
             Decoder in = new Decoder(record);
             table = in.integer();
@@ -38,7 +38,7 @@ final class Restepping {
         }
     }
 
-    /** Before anybody reads. A crash only repeats it. */
+    /** Before any hold is tried, but once it is known what is held: a row is stored with what readers see of its past. A crash only repeats it. */
     void prepare() {
         for (Rel rel : isOutdated ? core.plan.rels : List.<Rel>of()) {
             for (List<Key> page = page(rel, null); !page.isEmpty(); page = page(rel, page.getLast())) {
@@ -50,7 +50,7 @@ final class Restepping {
 
     /** Once the holds are loaded. */
     void begin() {
-        core.batch.setCounter(MEANING, Format.LAST_CHANGE_OF_MEANING);
+        core.batch.setCounter(Format.MEANING_OF_STORE, Format.LAST_CHANGE_OF_MEANING);
         if (isOutdated) {
             // Rows may have changed without a step, so readers of the stream must read the tables again.
             core.meta.series += 2;

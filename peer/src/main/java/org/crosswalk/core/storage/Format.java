@@ -11,6 +11,9 @@ public final class Format {
     /** The same edits may give other rows since this format, so those of an earlier store are derived again, in place. */
     public static final int LAST_CHANGE_OF_MEANING = 13;
 
+    /** The counter that says under which such format a store's rows were derived. */
+    public static final String MEANING_OF_STORE = "meaning";
+
     /** A store of this format or a later one is migrated in place, and its peer goes on where it stopped. */
     public static final int EARLIEST_IN_PLACE = 10;
 
