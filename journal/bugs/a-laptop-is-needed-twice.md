@@ -6,6 +6,8 @@
 
 **Cause.** A recovery takes no rows until it has its whole log, and a link holds 256 KiB.
 
-**Open.** Early messages need a place on disk and an answer of their own. A wider window would only move the limit into the heap.
+**Fix.** A laptop's early messages wait on disk (`EarlyMessages`), which frees its window. They are answered only when taken, so nothing changes if the recovery begins anew. `waiting_for` names the laptop until its last has come. A wider window would only have moved the limit into the heap.
 
-**Test.** `KeepersTest.aLaptopWithManyRowsNeedOnlyComeOnlineOnce`, expected to fail.
+**Cost.** Those messages are written once more.
+
+**Test.** `KeepersTest.aLaptopWithManyRowsNeedOnlyComeOnlineOnce` and `suchALaptopIsNamedUntilItHasSentAll`.

@@ -6,6 +6,8 @@
 
 **Cause.** The recovering peer never had them, and its repair takes back all that it does not say again.
 
-**Open.** The peers beyond have only translations, and the neighbour's deposits are under its own key. They would have to keep what the repair takes back.
+**Fix.** The repair names the retired neighbours whose rows it lacks. Each peer beyond logs the leftovers whose routes lead back to one of those, under a feed of their own (`RetiredRows.keepAmong`), as it would a retired neighbour's. Keeping them under the relay's feed would have logged them again at its next recovery.
 
-**Test.** `KeptRowsTest.thoseBeyondAnEmptyDiskStayToo`, expected to fail.
+**Limit.** The empty disk itself stays without them. The peers beyond have only translations, and the deposits are under the retired peer's key.
+
+**Test.** `KeptRowsTest.thoseBeyondAnEmptyDiskStayToo` and the three after it.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an addition was dated by the moment at which its source took it.
 
-**Fix.** A removal that keeps rows is dated so too. **Still open** for a mapping within one peer, since a recovery runs those before it has read all such dates.
+**Fix.** A removal that keeps rows is dated so too. That goes for a mapping within one peer as well. A recovery runs those while it reads its log, so it first collects all such dates.
 
-**Test.** `KeptRowsTest`, of which one is expected to fail.
+**Test.** `KeptRowsTest`.

@@ -10,7 +10,6 @@ import org.crosswalk.model.api.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --keep-rows}, what has come stays as it is. */
 class KeptRowsTest {
@@ -56,7 +55,6 @@ class KeptRowsTest {
     }
 
     @Test
-    @ExpectedToFail("only the mappings to other peers end when their source takes the edition")
     void soDoesWhatAMappingWithinAPeerGaveBeforeThatHadTheEdition() {
         Story story = new Story(OUT, "mapping within: north.exam(id: e) -> north.visit(id: e).")
                 .without("north")
@@ -64,15 +62,67 @@ class KeptRowsTest {
                 .put("north", "exam", "e1", "A");
 
         assertThat(story.catchUp("north").host("north").read().rows("visit")).hasSize(1);
+        assertThat(story.put("north", "exam", "e2", "A")
+                        .loseDisk("north")
+                        .host("north")
+                        .read()
+                        .rows("visit"))
+                .hasSize(1);
     }
 
     @Test
-    @ExpectedToFail("a recovery asks nobody beyond for the rows of a retired neighbour")
     void thoseBeyondAnEmptyDiskStayToo() {
         Story story = new Story(OUT, ON).put("north", "exam", "e1", "A");
         story.retire("north").host("south").wipe();
 
         assertThat(story.applyKeepingRows(ON).exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void thereTheyCanBeEditedAndOutlastFurtherLosses() {
+        String gathered = "mapping visits: south.exam(grade: g) -> west.visit(id: g).";
+        String further = copy("west", "east");
+        Story story = new Story(OUT, ON, gathered, further)
+                .put("north", "exam", "e1", "A")
+                .put("north", "exam", "e2", "A")
+                .put("north", "exam", "e3", "A")
+                .put("south", "exam", "own", "D")
+                .grade("north", "e1", "B")
+                .grade("west", "e2", "C")
+                .delete("north", "exam", "e3");
+        story.retire("north").host("south").wipe();
+
+        story.applyKeepingRows(ON, gathered, further)
+                .loseDisk("south")
+                .loseDisk("west")
+                .delete("south", "exam", "own");
+
+        assertThat(List.of("west", "east")).map(story::exams).containsOnly("e1 B, e2 C");
+        assertThat(story.host("west").read().rows("visit")).hasSize(2);
+        assertThat(story.delete("west", "exam", "e1").grade("west", "e2", "E").exams("east"))
+                .isEqualTo("e2 E");
+    }
+
+    @Test
+    void soDoThoseThatABackupLacks() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A");
+        MemoryStore backup = story.backUp("south");
+        story.put("north", "exam", "e2", "B").retire("north").host("south").restore(backup);
+
+        assertThat(story.applyKeepingRows(ON).exams("west")).isEqualTo("e1 A, e2 B");
+    }
+
+    @Test
+    void butNotThoseOfAMappingThatIsDroppedMeanwhile() {
+        String other = "mapping visits: south.visit(id: e) -> west.visit(id: e).";
+        Story story = new Story(OUT, ON, other).put("north", "exam", "e1", "A");
+        story.retire("north").without("south").host("south").wipe();
+
+        assertThat(story.applyKeepingRows(ON, other)
+                        .apply(other)
+                        .catchUp("south")
+                        .exams("west"))
+                .isEmpty();
     }
 
     private static Story pausedAndPutBack() {
@@ -135,5 +185,57 @@ class KeptRowsTest {
 
         assertThat(List.of("south", "west")).map(story::exams).containsOnly("e A");
         assertThat(story.loseDisk("south").exams("south")).isEqualTo("e A");
+    }
+
+    @Test
+    void theyGoHoweverOftenThatMappingHasPaused() {
+        assertThat(pausedAndPutBack()
+                        .applyKeepingRows()
+                        .apply(OUT)
+                        .applyKeepingRows()
+                        .apply(OUT)
+                        .apply()
+                        .exams("south"))
+                .isEmpty();
+    }
+
+    @Test
+    void soDoThoseOfATextThatItHadReplaced() {
+        Story story = new Story(copy("north", "south", "e <> 'e9'"))
+                .put("north", "exam", "e1", "A")
+                .apply(OUT);
+
+        assertThat(story.applyKeepingRows().apply(OUT).apply().exams("south")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCorrectionOfOneDoesNotPassToTheNextOwnerOfItsKey(boolean leadsHome) {
+        String[] mappings = {OUT, leadsHome ? copy("south", "north") : ""};
+        Story story = new Story(mappings)
+                .put("north", "exam", "e1", "A", "Ada")
+                .put("north", "exam", "e2", "A", "Cy")
+                .applyKeepingRows()
+                .delete("north", "exam", "e1")
+                .put("north", "exam", "e1", "B", "Bob")
+                .grade("south", "e1", "F")
+                .grade("south", "e2", "C");
+
+        story.apply(mappings);
+
+        assertThat(story.exams("south")).isEqualTo("e1 B, e2 C");
+        assertThat(story.exams("north")).isEqualTo(leadsHome ? "e1 B, e2 C" : "e1 B, e2 A");
+    }
+
+    @Test
+    void theCorrectionOfOneThatItsSourceHasDeletedIsListedWhenTheMappingIsBack() {
+        Story story = new Story(OUT)
+                .put("north", "exam", "e1", "A")
+                .applyKeepingRows()
+                .delete("north", "exam", "e1")
+                .grade("south", "e1", "B");
+
+        assertThat(story.apply(OUT).exams("south")).isEmpty();
+        assertThat(story.status("south").orphans().count()).isEqualTo(1);
     }
 }

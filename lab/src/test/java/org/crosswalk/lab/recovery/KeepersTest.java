@@ -2,12 +2,12 @@ package org.crosswalk.lab.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.crosswalk.lab.sequential.Log;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction counts as kept only while a neighbour has it on its present disk, and whoever has it gives it back. */
 class KeepersTest {
@@ -213,8 +213,6 @@ class KeepersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "a recovery takes no rows until every neighbour has given its log back, and a link holds only 256 KiB")
     void aLaptopWithManyRowsNeedOnlyComeOnlineOnce() {
         Exams net = new Exams("laptop>north north>south");
         net.enter("laptop", "exam", 6_000);
@@ -228,5 +226,27 @@ class KeepersTest {
         net.start("south");
 
         assertThat(net.host("north").engine().status().waitingFor()).isEmpty();
+    }
+
+    @Test
+    void suchALaptopIsNamedUntilItHasSentAll() {
+        Exams net = new Exams("laptop>north north>south");
+        net.enter("laptop", "exam", 6_000);
+        net.cluster.runUntilQuiet();
+        net.host("south").kill();
+        net.host("north").wipe();
+        net.host("north").start();
+        assertThat(net.cluster.runUntil(
+                        () -> net.host("north").engine().status().waitingFor().equals(List.of("south")), 60_000))
+                .isTrue();
+        net.host("laptop").kill();
+
+        net.start("south");
+        assertThat(net.count("north", "exam")).isEqualTo(6_000);
+
+        net.start("laptop");
+        net.enter("laptop", "exam", 1);
+        net.cluster.runUntilQuiet();
+        assertThat(net.count("south", "exam")).isEqualTo(6_001);
     }
 }

@@ -2,6 +2,7 @@ package org.crosswalk.lab.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -60,6 +61,52 @@ class TwoHistoriesTest {
 
         assertThat(exams("north")).containsExactly("101 5", "102 5", "104 6");
         assertThat(net.host("north").engine().status().orphans().count()).isEqualTo(3);
+    }
+
+    @Test
+    void aRegradeBeatsAnEarlierOneOfTheLostDiskWhoseClockWasAhead() {
+        commit(insert(1, 5), insert(2, 5), insert(3, 5));
+        MemoryStore backup = net.backUp("north");
+        net.host("north").skewClock(Duration.ofDays(1).toMillis());
+        commit(update(1, 1, 6), update(2, 1, 6), update(3, 1, 6));
+        net.host("north").skewClock(0);
+
+        editRestored(backup, update(1, 1, 8), update(1, 1, 9), update(2, 1, 9));
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("1 9", "2 9", "3 6"));
+
+        commit(update(2, 1, 4));
+        net.wipe("north");
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("1 9", "2 4", "3 6"));
+    }
+
+    @Test
+    void aRowThatWasOnlyTypedAgainIsOneRow() {
+        MemoryStore backup = net.backUp("north");
+        commit(insert(7, 1), insert(8, 2), insert(9, 2), update(9, 1, 3), insert(10, 2), update(10, 1, 3));
+
+        editRestored(
+                backup,
+                insert(7, 1),
+                update(7, 0, 107),
+                insert(8, 2),
+                delete(8),
+                insert(9, 3),
+                delete(9),
+                insert(10, 2),
+                delete(10));
+
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("10 3", "107 1"));
+    }
+
+    @Test
+    void anOldRowThatPassesThroughAKeySparesTheOneThatItsAuthorNeverSaw() {
+        commit(insert(1, 5));
+        MemoryStore backup = net.backUp("north");
+        commit(insert(7, 1));
+
+        editRestored(backup, update(1, 0, 7), delete(7));
+
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("7 1"));
     }
 
     private void editRestored(MemoryStore backup, Edit... edits) {

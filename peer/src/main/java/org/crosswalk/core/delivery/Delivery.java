@@ -185,7 +185,7 @@ public final class Delivery {
         for (int idle = 0; idle < links.size(); ) {
             nextToTake = (nextToTake + 1) % links.size();
             Link link = links.get(nextToTake);
-            Link.Incoming next = link.inbox.poll();
+            Link.Incoming next = link.early.isEmpty() ? link.inbox.poll() : link.early.remove(batch);
             idle = next == null ? idle + 1 : 0;
             if (next != null && next.seq() > link.taken) {
                 left -= take(link, next).changes().size() + CHANGES_FOR_A_MESSAGE;

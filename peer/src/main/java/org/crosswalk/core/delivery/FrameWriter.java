@@ -162,7 +162,7 @@ final class FrameWriter {
                         link.life,
                         meta.run,
                         meta.version(),
-                        link.taken,
+                        Math.max(link.taken, link.early.lastSeq()),
                         link.flow.send(sections.length),
                         link.flow.echo(),
                         isBusy,

@@ -167,6 +167,7 @@ final class Greetings {
     private void beginLife(Link link, long life, long nowMs) {
         forget(link, nowMs);
         link.life = life;
+        link.early.clear(batch);
         outboxes.beginFeed(link);
         link.taken = link.toldTaken = link.deferred = link.heardRun = 0;
         link.lastVoid = link.lastSeq;

@@ -108,6 +108,8 @@ public final class Link implements Neighbour {
     /** By how much a backlog's window is wider while work is being paced. */
     long leeway;
 
+    public final EarlyMessages early = new EarlyMessages(this);
+
     // The connection.
 
     final Presence presence;

@@ -17,10 +17,14 @@ public sealed interface RepairNote {
     /** The sender has sent all that has come to it through so many recovering peers. It names those that it has newly heard of. */
     record Supplied(int depth, List<Integer> fellows) implements RepairNote {}
 
+    /** The sender has lost what it was to keep of these retired neighbours. The receiver is to keep the leftovers that came from them. */
+    record LostSources(List<Integer> retired) implements RepairNote {}
+
     default void write(Encoder out) {
         switch (this) {
             case Inventory note -> write(out.octet(0).flag(note.isFirst).flag(note.isLast), note.counts);
             case Leftovers note -> write(out.octet(1), note.counts);
+            case LostSources note -> out.octet(3).list(note.retired, peer -> out.number(peer));
             case Supplied note -> out.octet(2).number(note.depth).list(note.fellows, peer -> out.number(peer));
         }
     }
@@ -34,6 +38,7 @@ public sealed interface RepairNote {
             case 0 -> new Inventory(in.flag(), in.flag(), readCounts(in));
             case 1 -> new Leftovers(readCounts(in));
             case 2 -> new Supplied(in.integer(), in.list(in::integer));
+            case 3 -> new LostSources(in.list(in::integer));
             default -> throw new IllegalArgumentException("an unknown note");
         };
     }

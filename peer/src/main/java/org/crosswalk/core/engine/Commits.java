@@ -117,13 +117,12 @@ final class Commits {
         core.jobs.fire(firing, core.delivery.outboxes.newRoot(stamp), 0, stamp, changes.size());
     }
 
-    /** An entry without changes, whose last part is a page of kept history. */
-    void logHistory(Tau stamp, byte[] page) {
-        Encoder entry = new Encoder().tau(core.meta.lastLogged).number(0);
-        core.delivery
-                .deposits
-                .log()
-                .append(stamp, Signatures.appendNone(entry).bytes(page).toBytes());
+    /** An entry without changes, which ends with a page of kept history, and perhaps one of aliases. */
+    void logPages(Tau stamp, byte[] history, byte[] aliases) {
+        Encoder entry = Signatures.appendNone(
+                        new Encoder().tau(core.meta.lastLogged).number(0))
+                .bytes(history);
+        core.delivery.deposits.log().append(stamp, (aliases.length == 0 ? entry : entry.bytes(aliases)).toBytes());
     }
 
     void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) {

@@ -235,7 +235,8 @@ final class Jobs {
         EarlierLivesDiff differences = core.recovery.differences();
         boolean isNeeded = link.isClosed || differences.hasLeftovers(link.peer);
         List<Change> all = isNeeded ? sweep.next(core.replay, stepsOfASlice()) : List.of();
-        List<Change> changes = link.isClosed ? all : differences.ofLeftovers(link.peer, all);
+        List<Change> changes =
+                link.isClosed ? all : RetiredRows.keepAmong(core, link, differences.ofLeftovers(link.peer, all));
         if (!changes.isEmpty()) {
             core.apply(
                     changes,

@@ -59,9 +59,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     /** Logs changes that nobody could send again, and applies them as part of a wave. */
     static void keep(Core core, List<Change> changes, Arrival arrival, Firing firing) {
         if (!changes.isEmpty()) {
-            Tau stamp = core.clock.forEdition();
-            core.log(stamp, changes, null);
-            core.delivery.outboxes.announce(core.delivery.outboxes.newRoot(stamp));
+            core.logApart(changes);
             firing.absorb(core.replay.apply(changes, arrival));
         }
     }

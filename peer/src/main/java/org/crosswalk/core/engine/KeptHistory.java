@@ -9,7 +9,6 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
-import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -42,15 +41,18 @@ final class KeptHistory {
 
     /** Logs a page as a transaction without edits, unless no neighbour would keep it. Returns whether there was one. */
     boolean logSome() {
-        byte[] page = hasReaders() && core.delivery.deposits.hasKeepers() && Submissions.hasRoom(core)
-                ? sources.kept().takeUnlogged()
-                : Batch.NOTHING;
-        if (page.length > 0) {
-            Tau stamp = core.clock.forTransaction(core.delivery.wallMs());
-            core.commits.logHistory(stamp, page);
-            core.delivery.outboxes.announce(core.delivery.outboxes.newRoot(stamp));
+        if (!hasReaders() || !core.delivery.deposits.hasKeepers() || !Submissions.hasRoom(core)) {
+            return false;
         }
-        return page.length > 0;
+        byte[] history = sources.kept().takeUnlogged();
+        byte[] aliases = core.recovery.takeUnloggedAliases();
+        if (history.length + aliases.length == 0) {
+            return false;
+        }
+        Tau stamp = core.clock.forTransaction(core.delivery.wallMs());
+        core.commits.logPages(stamp, history, aliases);
+        core.delivery.outboxes.announce(core.delivery.outboxes.newRoot(stamp));
+        return true;
     }
 
     /** Other trust, or other defaults, make other rows of the same events. Only what has come by a mapping depends on those. */

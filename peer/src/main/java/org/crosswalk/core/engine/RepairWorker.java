@@ -17,15 +17,18 @@ record RepairWorker(Core core) implements Recovery.Worker {
         changes.stream()
                 .flatMap(change -> Arrays.stream(change.key))
                 .forEach(value -> core.idBlocks.noteEntered(value, core.batch));
-        changes.stream().filter(Change::isLateStart).forEach(start -> LateStarts.note(core.batch, start));
-        if (changes.removeIf(Change::isLateStart)) {
-            core.plan.startLate(LateStarts.all(core.batch));
-        }
+        changes.removeIf(Change::isLateStart);
         changes.stream().filter(Change::isVerdict).forEach(core.laptops.verdicts::noteLogged);
         changes.removeIf(Change::isVerdict);
         // The disk may have been lost before it could log the end of these.
         changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
+    }
+
+    @Override
+    public void startLate(Change start) {
+        LateStarts.note(core.batch, start);
+        core.plan.startLate(LateStarts.all(core.batch));
     }
 
     @Override

@@ -1,11 +1,16 @@
 package org.crosswalk.core.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.value.Tau;
 
@@ -42,5 +47,41 @@ final class RetiredRows {
             forTheEdition.addAll(unfinished);
         }
         return whole;
+    }
+
+    /**
+     * A neighbour that has lost a retired peer's rows takes back what it had made of them. This peer logs those events as they go, under a
+     * feed that nobody sends by. Returns the retractions, and those.
+     */
+    static List<Change> keepAmong(Core core, Link link, List<Change> retractions) {
+        List<Integer> retired = core.recovery.differences().lostSourcesOf(link.peer);
+        if (retired.isEmpty()) {
+            return retractions;
+        }
+        Set<Object> kept = retractions.stream()
+                .filter(change -> retired.stream().anyMatch(source -> hasComeFrom(source, change, core.plan.atlas)))
+                .map(RetiredRows::statementOf)
+                .collect(Collectors.toSet());
+        List<Change> events = retractions.stream()
+                .filter(change -> kept.contains(statementOf(change)) && !core.gate.isOpen(change.tau.txn()))
+                .map(change -> change.adopted().at(change.rel, Link.eventFeed(Link.MOST + link.index()), 0))
+                .toList();
+        if (!events.isEmpty()) {
+            core.logApart(events);
+        }
+        return Stream.concat(retractions.stream(), events.stream()).toList();
+    }
+
+    private static Object statementOf(Change change) {
+        return List.of(change.rel.index, change.row, change.kind == Change.COUNT ? change.body : change.source);
+    }
+
+    /** A support counts by its own way, and a correction by those of its values. */
+    private static boolean hasComeFrom(int peer, Change change, Atlas atlas) {
+        return (change.body.exists() ? Stream.of(change.body.support()) : Arrays.stream(change.body.cells()))
+                .filter(Objects::nonNull)
+                .map(Cell::route)
+                .anyMatch(route ->
+                        atlas.ways.stillLead(peer, route.tables().boxed().toList(), _ -> true, change.rel.id));
     }
 }

@@ -3,10 +3,12 @@ package org.crosswalk.core.lineage;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
+import org.crosswalk.model.value.Tau;
 
 /** Tells a store that may be an old copy from the one that its peer last ran on. */
 public final class DiskState {
     private static final String RESTORED = "restored";
+    private static final String LAST_OF_BACKUP = "last of the backup";
 
     private DiskState() {}
 
@@ -17,12 +19,18 @@ public final class DiskState {
         meta.series = 0;
         meta.save(batch);
         batch.setCounter(RESTORED, 1);
+        batch.setTau(LAST_OF_BACKUP, meta.lastLogged);
         batch.commit();
         store.sync();
     }
 
     public static boolean isRestored(Batch batch) {
         return batch.counter(RESTORED) != 0;
+    }
+
+    /** The last own transaction that a restored store came with. */
+    public static Tau lastOfBackup(Batch batch) {
+        return batch.tau(LAST_OF_BACKUP);
     }
 
     public static boolean isBlank(Store store) {

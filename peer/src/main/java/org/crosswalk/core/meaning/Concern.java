@@ -111,7 +111,7 @@ public final class Concern {
     /** The same, or one that has it stop and keep the rows. Neither may reach back before the moment when this peer takes it. */
     public Tau firstStartOrStop() {
         return after.wiring.all.stream()
-                .filter(now -> now.peer() != after.self && now.version().fate() == Fate.KEPT)
+                .filter(now -> now.version().fate() == Fate.KEPT)
                 .map(now -> now.version().until())
                 .filter(before.network.since()::isBefore)
                 .reduce(firstAddition(), Tau::min);

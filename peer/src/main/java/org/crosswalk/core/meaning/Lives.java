@@ -88,13 +88,28 @@ final class Lives {
      * gives in another way is the same row, whatever its birth.
      */
     private boolean goesOn(Life old, Stamps supported) {
-        if (state.txn.isEdition() && old.isLive() && supported.size() > 0) {
+        if (state.txn.isEdition() && old.isLive() && supported.size() > 0 && !isSucceeded(old)) {
             return true;
         }
         return old.births.any(birth -> supported.has(birth)
                 && (birth.equals(old.birth)
                         || isOwn(birth)
                         || (!old.isDead && !(state.buried.has(old.birth) && isOnlyMentioned(birth)))));
+    }
+
+    /** Another row of the table that it came from has taken its place, as after a pause of its mapping or by a new formula for the key. */
+    private boolean isSucceeded(Life old) {
+        return inputs.stream()
+                .anyMatch(now -> now.claim().exists()
+                        && now.members().size() == 0
+                        && !now.isOf(old.births)
+                        && old.statements.stream()
+                                .anyMatch(was -> was.members().size() == 0
+                                        && was.claim()
+                                                .route()
+                                                .anyTable(table -> table != rel.id
+                                                        && was.claim().route().has(table)
+                                                        && now.claim().route().has(table))));
     }
 
     /** The births of a hidden row, if a child that its delete did not know asks for it. */

@@ -34,7 +34,9 @@ final class Orphans {
         Stream<Mark> corrections = state.strays(rel).stream()
                 .filter(mark -> state.lives(rel).stream()
                         .noneMatch(life -> life.births.has(mark.birth())
-                                && ((mark.stamp().isBefore(life.left) && !goesOnElsewhere(rel, life))
+                                && ((mark.stamp().isBefore(life.left)
+                                                && !life.left.isEdition()
+                                                && !goesOnElsewhere(rel, life))
                                         || heir(rel, new Image.Piece(key, life)) != null)));
         return Stream.concat(
                         corrections,

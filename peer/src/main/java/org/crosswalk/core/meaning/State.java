@@ -205,9 +205,11 @@ public final class State {
                                         .anyMatch(life -> life.births.has(mark.birth())
                                                 && (life.isLive()
                                                         || life.isDeleted
-                                                        || (life.isDead
-                                                                ? mark.stamp().isBefore(life.left)
-                                                                : rel.isCircling[mark.column()]))));
+                                                        || (!life.left.isEdition()
+                                                                && (life.isDead
+                                                                        ? mark.stamp()
+                                                                                .isBefore(life.left)
+                                                                        : rel.isCircling[mark.column()])))));
     }
 
     /** Whether no rule can tell the two apart. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.model.value.Tau;
 
 /** Says which of a peer's rules run at each time. */
@@ -67,7 +68,16 @@ final class Timetable {
     }
 
     private Tau until(Wiring.Wired rule) {
-        return start(rule.version().until(), rule.peer());
+        Version text = rule.version();
+        if (rule.peer() != self || text.fate() != Fate.KEPT) {
+            return start(text.until(), rule.peer());
+        }
+        // Readers have seen what it gave until this peer took the edition. Its next text begins on time.
+        return wiring.all.stream()
+                .map(Wiring.Wired::version)
+                .filter(later -> later.number() == text.number() && later.from().isAtLeast(text.until()))
+                .map(Version::from)
+                .reduce(start(text.until(), -1), Tau::min);
     }
 
     private Rules rulesFrom(Tau stamp) {

@@ -188,7 +188,7 @@ final class Transition {
             return;
         }
         if (isOwn || rel.trust.acceptsDeletesOf(next.txn)) {
-            for (Tau birth : (isOwn ? seenWith(body.birth(), life) : life.births)
+            for (Tau birth : (isOwn ? TwoHistories.endedBy(next.txn, body.birth(), life, rel) : life.births)
                     .stream().toArray(Tau[]::new)) {
                 next.erasures = plusOnce(
                         next.erasures,
@@ -201,18 +201,6 @@ final class Transition {
         if (!body.is(Claim.STAYS_HERE)) {
             pass(life.birth, column, body.latest());
         }
-    }
-
-    /** An edit names the first birth that its author saw. A restored peer may not have seen an earlier own row under that key. */
-    private Stamps seenWith(Tau named, Life life) {
-        Stamps own = Stamps.NONE;
-        for (Statement statement : life.statements) {
-            own = statement.isOwn() ? own.with(statement.births()) : own;
-        }
-        Stamps unseen = named.isOfRestoredPeer() && own.has(named) && !named.equals(life.birth)
-                ? own.only(birth -> !birth.equals(named))
-                : Stamps.NONE;
-        return life.births.only(birth -> !unseen.has(birth));
     }
 
     /** A delete that its row has brought along from another key. The row stays as a ghost, although it has only just come. */

@@ -145,12 +145,20 @@ final class Versions {
         List<Version> dropped = drop(versions, written, stamp);
         dropped.forEach(old -> lastDropped.put(old.number(), old));
         fresh.forEach((number, mapping) -> begin(versions, number, mapping, stamp, dropped));
-        List<Version> all = List.copyOf(versions);
-        versions.replaceAll(old -> isPutBackAndDropped(old, all) ? old.ended(stamp, Fate.DROPPED) : old);
+        while (dropKept(versions, stamp)) {
+            var _ = dropReplaced(versions, written, stamp);
+        }
         return isChanged || !fresh.isEmpty();
     }
 
-    /** Kept rows belong to their mapping again once it is put back, and go with it. */
+    /** Returns whether any has gone. */
+    private static boolean dropKept(List<Version> versions, Tau stamp) {
+        List<Version> before = List.copyOf(versions);
+        versions.replaceAll(old -> isPutBackAndDropped(old, before) ? old.ended(stamp, Fate.DROPPED) : old);
+        return !versions.equals(before);
+    }
+
+    /** Kept rows belong to their mapping again once it is put back, and go with it, however often it has paused since. */
     private static boolean isPutBackAndDropped(Version kept, List<Version> versions) {
         if (kept.fate() != Fate.KEPT) {
             return false;
@@ -162,13 +170,22 @@ final class Versions {
                 && later.stream().anyMatch(other -> Coverage.isCovered(kept.mapping(), List.of(other.mapping())));
     }
 
-    /** Returns all that this edition drops. An earlier text goes with the one that had replaced it. */
+    /** Returns all that this edition drops. */
     private static List<Version> drop(List<Version> versions, List<Mapping> written, Tau stamp) {
         List<Version> dropped = new ArrayList<>(versions);
         dropped.removeIf(old -> old.fate() != Fate.DROPPED || !old.until().equals(stamp));
+        if (!dropped.isEmpty()) {
+            dropped.addAll(dropReplaced(versions, written, stamp));
+        }
+        return dropped;
+    }
+
+    /** An earlier text goes with the one that had replaced it. Returns those. */
+    private static List<Version> dropReplaced(List<Version> versions, List<Mapping> written, Tau stamp) {
+        List<Version> dropped = new ArrayList<>();
         List<Mapping> staying = new ArrayList<>(written);
         versions.stream().filter(old -> old.fate() == Fate.KEPT).forEach(old -> staying.add(old.mapping()));
-        for (int i = 0; i < versions.size() && !dropped.isEmpty(); i++) {
+        for (int i = 0; i < versions.size(); i++) {
             Version old = versions.get(i);
             if (old.fate() == Fate.REPLACED && !Coverage.isCovered(old.mapping(), staying)) {
                 versions.set(i, old.ended(stamp, Fate.DROPPED));

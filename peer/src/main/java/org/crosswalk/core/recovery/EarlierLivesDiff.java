@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 
 /**
@@ -89,5 +91,25 @@ public final class EarlierLivesDiff {
             }
         }
         return wanted;
+    }
+
+    void noteLostSources(int peer, List<Integer> retired) {
+        Encoder out = new Encoder();
+        batch.put(Space.LOST_SOURCE.key().number(peer), out.list(retired, source -> out.number(source)));
+    }
+
+    /** The retired peers whose rows a neighbour no longer gives only because it has lost them. */
+    public List<Integer> lostSourcesOf(int peer) {
+        if (!(batch.get(Space.LOST_SOURCE.key().number(peer)) instanceof byte[] record)) {
+            return List.of();
+        }
+        Decoder in = new Decoder(record);
+        return in.list(in::integer);
+    }
+
+    /** The neighbour has begun a new life. */
+    void forget(int peer) {
+        ofNeighbour(peer).clear();
+        batch.delete(Space.LOST_SOURCE.key().number(peer));
     }
 }

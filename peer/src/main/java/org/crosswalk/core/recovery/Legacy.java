@@ -13,6 +13,10 @@ public interface Legacy {
         return false;
     }
 
+    default boolean hasPicture() {
+        return false;
+    }
+
     /** Adds to the log what the earlier release had logged, once the neighbours have given back what they kept. */
     default void completeLog() {}
 

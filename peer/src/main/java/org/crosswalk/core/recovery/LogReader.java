@@ -31,6 +31,17 @@ final class LogReader {
         this.meta = meta;
     }
 
+    /** They come first in their entry, so the rest is not read. */
+    static void forEachLateStart(Tau stamp, byte[] entry, Consumer<Change> visitor) {
+        Decoder in = new Decoder(entry);
+        in.tau();
+        for (int left = in.count();
+                left > 0 && Change.read(in, stamp) instanceof Change next && next.isLateStart();
+                left--) {
+            visitor.accept(next);
+        }
+    }
+
     boolean isDone() {
         return isDone;
     }
@@ -66,6 +77,9 @@ final class LogReader {
             }
             if (in.hasMore()) {
                 history.accept(in.bytes());
+            }
+            if (in.hasMore()) {
+                LoggedAliases.restore(in.bytes(), batch);
             }
         });
         return changes;

@@ -19,6 +19,7 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.model.api.Status;
 import org.crosswalk.model.value.Tau;
@@ -30,6 +31,9 @@ public final class Recovery {
     public interface Worker {
         /** Stores own changes as part of the repair, and notes that the ids in their keys are taken. */
         void replay(List<Change> changes);
+
+        /** Before anything is replayed, since the mappings within the peer run at once. */
+        void startLate(Change start);
 
         /** Runs speakers as part of the repair. */
         void speak(Firing firing);
@@ -64,6 +68,7 @@ public final class Recovery {
     private final StampClock clock;
     private final Worker worker;
     private final Legacy legacy;
+    private final LoggedAliases aliases;
     private final Supplier<List<Change>> standIns;
     private final RepeatedRequests requests;
     private final LogReader log;
@@ -71,13 +76,16 @@ public final class Recovery {
     private final EarlierLivesDiff differences;
     private final OpenWaves openWaves;
     private final FirstRead firstRead;
-    private final RepairNeeds repairNeeds = new RepairNeeds();
+    private final RepairNeeds repairNeeds;
     /** The neighbours whose inventories are complete. */
     private final Set<Link> listed = new HashSet<>();
 
     private final Set<Link> withLeftovers = new HashSet<>();
 
     private Phase phase;
+
+    /** The retired neighbours whose rows it was to keep, and may lack. */
+    private List<Integer> lostSources = List.of();
 
     /** It has begun to speak before a neighbour that recovers too had supplied all. */
     private boolean hasSpokenEarly;
@@ -93,6 +101,7 @@ public final class Recovery {
         meta = layers.meta();
         delivery = layers.delivery();
         this.legacy = legacy;
+        aliases = new LoggedAliases(layers.batch(), legacy.hasPicture());
         standIns = legacy.standIns();
         if (legacy.isWholeStore()) {
             delivery.deposits.noteThatAllIsKept();
@@ -104,6 +113,7 @@ public final class Recovery {
         differences = new EarlierLivesDiff(layers.plan(), layers.batch());
         openWaves = new OpenWaves(layers);
         firstRead = new FirstRead(layers);
+        repairNeeds = new RepairNeeds(layers.batch());
         phase = meta.isRecovering ? Phase.COLLECTING : Phase.READY;
     }
 
@@ -113,6 +123,11 @@ public final class Recovery {
 
     public Status.Rows repeatedRequests() {
         return requests.status(delivery.wallMs());
+    }
+
+    /** The next page of aliases for the log, which is mostly empty. */
+    public byte[] takeUnloggedAliases() {
+        return phase == Phase.READY ? aliases.takeUnlogged() : Batch.NOTHING;
     }
 
     public FirstRead firstRead() {
@@ -142,12 +157,16 @@ public final class Recovery {
 
     private boolean waitsFor(Link link) {
         return switch (phase) {
-            case COLLECTING, STANDING_IN, REPLAYING -> delivery.deposits.awaitsLogFrom(link);
-            case GATHERING ->
-                !supplies.hasAllFrom(link) || !isListed(link) || delivery.deposits.sealChecks.awaits(link);
+            case COLLECTING, STANDING_IN, REPLAYING ->
+                delivery.deposits.awaitsLogFrom(link) || (link.isLaptop && link.isAwaited() && !link.early.areAll());
+            case GATHERING -> !hasSentAll(link) || delivery.deposits.sealChecks.awaits(link);
             case SPEAKING, EXCHANGING -> !supplies.hasAllFrom(link) || delivery.deposits.awaitsLogFrom(link);
             case READY -> false;
         };
+    }
+
+    private boolean hasSentAll(Link link) {
+        return link.early.isEmpty() ? supplies.hasAllFrom(link) && isListed(link) : link.early.areAll();
     }
 
     private boolean isListed(Link link) {
@@ -183,6 +202,7 @@ public final class Recovery {
             case RepairNote.Supplied note -> supplies.take(link, note);
             case RepairNote.Inventory note -> takeInventory(link, note);
             case RepairNote.Leftovers note -> differences.ofNeighbour(link.peer).add(note.counts());
+            case RepairNote.LostSources note -> differences.noteLostSources(link.peer, note.retired());
             case null -> {}
         }
         return true;
@@ -216,7 +236,7 @@ public final class Recovery {
     public void neighbourStartsOver(Link link) {
         supplies.forget(link);
         forgetInventory(link);
-        differences.ofNeighbour(link.peer).clear();
+        differences.forget(link.peer);
     }
 
     /** Lists some of what a neighbour's earlier lives have said, from the changes that would take that back. */
@@ -251,6 +271,9 @@ public final class Recovery {
     /** Does a slice, if it can. Returns whether it has. */
     public boolean work() {
         formers.endChecks();
+        if (phase.compareTo(Phase.GATHERING) < 0) {
+            delivery.links.stream().filter(Link::isLaptop).forEach(link -> link.early.store(layers.batch()));
+        }
         if (worker.hasJobs()) {
             return false;
         }
@@ -259,7 +282,8 @@ public final class Recovery {
         }
         Phase before = phase;
         switch (phase) {
-            case COLLECTING -> phase = waitingFor().isEmpty() ? beginRepair() : phase;
+            case COLLECTING ->
+                phase = delivery.links.stream().noneMatch(delivery.deposits::awaitsLogFrom) ? beginRepair() : phase;
             case STANDING_IN -> phase = standInSome();
             case REPLAYING -> phase = replaySome();
             case GATHERING ->
@@ -277,10 +301,13 @@ public final class Recovery {
 
     private Phase beginRepair() {
         legacy.completeLog();
-        layers.batch().forEach(Space.LOG.key(), (key, _) -> {
-            meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
+        layers.batch().forEach(Space.LOG.key(), (key, entry) -> {
+            Tau stamp = Decoder.ofKey(key).tau();
+            meta.clock = Math.max(meta.clock, stamp.clock());
+            LogReader.forEachLateStart(stamp, entry, worker::startLate);
         });
-        SetAside.logThoseOfRetired(layers, clock);
+        lostSources = SetAside.logThoseOfRetired(layers, clock);
+        OvertakenUpdates.repeat(layers, clock);
         if (!legacy.isWholeStore()) {
             MissedEditions.logLateStart(layers, clock);
         }
@@ -312,7 +339,7 @@ public final class Recovery {
     }
 
     private boolean hasGatheredFrom(Link link) {
-        return isListed(link) && (supplies.hasSomeFrom(link) || link.isRecovering());
+        return link.early.isEmpty() && isListed(link) && (supplies.hasSomeFrom(link) || link.isRecovering());
     }
 
     /** Returns whether all have answered. */
@@ -345,7 +372,9 @@ public final class Recovery {
         for (Link link : delivery.links) {
             Map<Long, Integer> page = differences.ownAt(link.peer).takePage();
             if (!page.isEmpty()) {
-                withLeftovers.add(link);
+                if (withLeftovers.add(link) && !lostSources.isEmpty()) {
+                    delivery.outboxes.sendNote(link, root(), meta.repair, new RepairNote.LostSources(lostSources));
+                }
                 delivery.outboxes.sendNote(link, root(), meta.repair, new RepairNote.Leftovers(page));
                 return true;
             }

@@ -3,9 +3,12 @@ package org.crosswalk.core.recovery;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.crosswalk.core.delivery.Link;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -33,6 +36,17 @@ public final class SetAside {
     public static void allEvents(Plan plan, Replay replay, Store store) {
         Wipe.clear(store, Space.SET_ASIDE);
         Batch batch = new Batch(store);
+        batch.scan(
+                Space.LOG.key(),
+                Space.LOG.key().tau(DiskState.lastOfBackup(batch).next()),
+                (key, _) -> {
+                    Tau stamp = Decoder.ofKey(key).tau();
+                    if (DiskState.isRestored(batch) && stamp.isOfRestoredPeer()) {
+                        batch.put(ownKey().tau(stamp), Batch.NOTHING);
+                    }
+                    return stamp.isOfRestoredPeer();
+                });
+        batch.commit();
         long pages = 0;
         for (Rel rel : plan.rels) {
             for (List<Row> rows = replay.rows.page(rel, null, ROWS_OF_A_PAGE);
@@ -45,6 +59,22 @@ public final class SetAside {
                 replay.rows.trim();
             }
         }
+    }
+
+    private static Encoder ownKey() {
+        return Space.SET_ASIDE.key().number(0);
+    }
+
+    /** Those of the transactions that were committed on the old copy since it was restored. */
+    static NavigableSet<Tau> ownStamps(Batch batch) {
+        NavigableSet<Tau> stamps = new TreeSet<>();
+        batch.forEach(ownKey(), (key, _) -> stamps.add(new Decoder(key, ownKey().size()).tau()));
+        return stamps;
+    }
+
+    /** Adds an entry to a log that has yet to be read. */
+    static void log(List<Change> changes, Tau stamp, Batch batch) {
+        batch.put(Space.LOG.key().tau(stamp), entry(changes, stamp));
     }
 
     private static void putPage(long number, List<Change> retractions, Batch batch) {
@@ -60,15 +90,15 @@ public final class SetAside {
         return out.list(changes, change -> change.write(out, stamp));
     }
 
-    /** Once the log is back: adds the events of the neighbours whose rows are to be kept, unless the lost disk had logged its own. */
-    static void logThoseOfRetired(Layers layers, StampClock clock) {
+    /** Once the log is back: adds the events of the neighbours whose rows are to be kept, unless the lost disk had logged its own. Returns those neighbours. */
+    static List<Integer> logThoseOfRetired(Layers layers, StampClock clock) {
         Plan plan = layers.plan();
         Batch batch = layers.batch();
         List<Link> retired = layers.delivery().links.stream()
                 .filter(link -> hasKeptRows(plan, link))
                 .toList();
         if (retired.isEmpty()) {
-            return;
+            return List.of();
         }
         Set<Integer> logged = new HashSet<>();
         batch.forEach(
@@ -76,14 +106,17 @@ public final class SetAside {
                 (key, entry) -> Change.readEntry(plan, Decoder.ofKey(key).tau(), entry)
                         .forEach(change -> logged.add(change.feed)));
         List<byte[]> pages = new ArrayList<>();
-        retired.stream()
+        List<Link> unlogged = retired.stream()
+                .filter(link -> !logged.contains(link.eventFeed()))
+                .toList();
+        unlogged.stream()
                 .map(link -> link.eventFeed())
-                .filter(feed -> !logged.contains(feed))
                 .forEach(feed -> batch.forEach(Space.SET_ASIDE.key().number(feed), (_, page) -> pages.add(page)));
         for (byte[] page : pages) {
             Tau stamp = clock.forEdition();
-            batch.put(Space.LOG.key().tau(stamp), entry(Change.readEntry(plan, Tau.NONE, page), stamp));
+            log(Change.readEntry(plan, Tau.NONE, page), stamp, batch);
         }
+        return unlogged.stream().map(Link::peer).toList();
     }
 
     private static boolean hasKeptRows(Plan plan, Link link) {

@@ -56,6 +56,11 @@ public final class Engines {
         }
 
         @Override
+        public boolean hasPicture() {
+            return picture.isPresent();
+        }
+
+        @Override
         public boolean isWholeStore() {
             return picture.filter(Picture::standsInForLaptops).isPresent();
         }

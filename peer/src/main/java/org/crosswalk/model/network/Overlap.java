@@ -50,6 +50,7 @@ public final class Overlap {
         }
         earlier.body().forEach(this::lay);
         earlier.conditions().forEach(condition -> conditions.add(Coverage.translated(condition, meanings)));
+        requireSameKeys(earlier);
         Set<Integer> unsent = new HashSet<>();
         body.forEach(atom -> unsent.addAll(slots(atom)));
         for (Atom atom : earlier.head()) {
@@ -67,6 +68,36 @@ public final class Overlap {
                 body,
                 conditions.stream().distinct().toList(),
                 mapping.head().stream().map(atom -> without(atom, unsent)).toList());
+    }
+
+    /** A row that gets another key has no past under that, where it would meet the edits of the key's last owner. */
+    private void requireSameKeys(Mapping earlier) {
+        for (Atom own : mapping.head()) {
+            if (headsFor(own.table(), mapping).size() == 1
+                    && headsFor(own.table(), earlier).size() == 1) {
+                for (Term was : headsFor(own.table(), earlier).getFirst().terms()) {
+                    if (own.table().key().contains(was.column())
+                            && meanings.keySet().containsAll(was.value().slots())) {
+                        requireSame(own, was.column(), Coverage.translated(was.value(), meanings));
+                    }
+                }
+            }
+        }
+    }
+
+    private void requireSame(Atom head, int column, Expression earlier) {
+        List<Integer> read = body.stream().flatMap(atom -> slots(atom).stream()).toList();
+        head.terms().stream()
+                .filter(term -> term.column() == column
+                        && read.containsAll(term.value().slots())
+                        && !term.value().equals(earlier))
+                .forEach(term -> conditions.add(new Call(Operator.EQUAL, term.value(), earlier)));
+    }
+
+    private static List<Atom> headsFor(Table table, Mapping text) {
+        return text.head().stream()
+                .filter(atom -> atom.table().name().equals(table.name()))
+                .toList();
     }
 
     private static List<String> tables(Mapping text) {
