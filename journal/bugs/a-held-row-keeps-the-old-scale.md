@@ -6,6 +6,8 @@
 
 **Cause.** The new text's claim carries the held regrade, so readers fall back on the old text's.
 
-**Open.** Computing the former value anew would send the past, which a new text must not. Admission would have to hold the one cell.
+**Fix.** If a held change of an edition gives the same edit another value, readers see the cell empty (`OldScales`). Computing the former value anew would send the past, which a new text must not.
 
-**Test.** `NewScaleTest.alsoInARowWhoseRegradeIsHeld`, expected to fail.
+**Still open** if the new scale leaves the held value itself as it is. The receiver then hears of no change.
+
+**Test.** `NewScaleTest.aRowWhoseRegradeIsHeldShowsNoMarkOfTheOldScale`. `alsoInARowWhoseRegradeIsHeld` is expected to fail.

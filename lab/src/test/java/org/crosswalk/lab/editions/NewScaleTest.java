@@ -29,7 +29,21 @@ class NewScaleTest {
     }
 
     @Test
-    @ExpectedToFail("the new text's claim carries the held regrade, so readers fall back on the old text's")
+    void aRowWhoseRegradeIsHeldShowsNoMarkOfTheOldScale() {
+        Story story =
+                new Story(copy("north", "west")).put("north", "exam", "e1", "A").put("north", "exam", "e2", "A");
+        story.commit("north", story.upsert("north", "exam", "e1", "B"), story.upsert("north", "exam", "e3", "BAD"))
+                .settle();
+
+        story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"));
+
+        assertThat(story.exams("west")).isEqualTo("e1 NULL, e2 A*");
+        assertThat(story.loseDisk("west").exams("west")).isEqualTo("e1 NULL, e2 A*");
+        assertThat(story.grade("north", "e3", "C").exams("west")).isEqualTo("e1 B*, e2 A*, e3 C*");
+    }
+
+    @Test
+    @ExpectedToFail("the new scale leaves the held value as it is, so the receiver hears of no change")
     void alsoInARowWhoseRegradeIsHeld() {
         Story story =
                 new Story(copy("north", "west")).put("north", "exam", "e1", "A").grade("north", "e1", "BAD");

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The data folders that earlier releases wrote, upgraded in virtual time. {@code make-edits.sh} tells what was entered. */
 class ConversionTest {
@@ -276,8 +275,6 @@ class ConversionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "to this release its mappings are new, so its old corrections find no row, and are listed as orphans")
     void andItsCorrections() throws IOException {
         assertThat(rowsWithTheLaptopPutBack()).contains("north.exam[2, 'LAW1', 10]");
     }

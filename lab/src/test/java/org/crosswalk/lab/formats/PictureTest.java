@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit that is typed while its peer is being upgraded does what it would have done afterwards, at a peer that is offline. */
 class PictureTest {
@@ -38,7 +39,24 @@ class PictureTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, 20);
+        return LongStream.range(0, Long.getLong("crosswalk.seeds", 20));
+    }
+
+    @Test
+    void aNewKeyTakesAlongARegradeThatIsStillOnTheLaptop() throws IOException {
+        randomEditsGetTheSameAnswersAndEndInTheSameTables(156);
+    }
+
+    @Test
+    @ExpectedToFail("a picture merges no rows, and so refuses the code of another course")
+    void aCourseWithoutAnIdCanBeGivenAnothersCode() throws IOException {
+        randomEditsGetTheSameAnswersAndEndInTheSameTables(46);
+    }
+
+    @Test
+    @ExpectedToFail("the cause is not traced: an edit on the picture lets north's older grade beat south's")
+    void theSameRivalValueWins() throws IOException {
+        randomEditsGetTheSameAnswersAndEndInTheSameTables(49);
     }
 
     @ParameterizedTest

@@ -109,6 +109,25 @@ class TwoHistoriesTest {
         assertThat(net.staying()).map(this::exams).containsOnly(List.of("7 1"));
     }
 
+    @Test
+    @ExpectedToFail("the stamp of a clock that was ahead then looks like that of a later edit")
+    void alsoOnceThatTimeHasCome() {
+        commit(insert(1, 5));
+        MemoryStore backup = net.backUp("north");
+        net.host("north").skewClock(Duration.ofHours(1).toMillis());
+        commit(update(1, 1, 6));
+        net.host("north").skewClock(0);
+        net.host("south").kill();
+        net.host("north").restore(backup);
+        net.start("north");
+        commit(update(1, 1, 9));
+
+        net.host("north").skewClock(Duration.ofHours(2).toMillis());
+        net.start("south");
+
+        assertThat(exams("north")).containsExactly("1 9");
+    }
+
     private void editRestored(MemoryStore backup, Edit... edits) {
         net.host("south").kill();
         net.host("north").restore(backup);

@@ -241,7 +241,8 @@ public final class Visibility implements Rows.Hiding, World {
     public boolean alters(Event event) {
         return moved().bringsHeldValue(event)
                 || new HeldValuesInEchoes(this).bringsHeldValue(event)
-                || copies().isHeldCopy(event);
+                || copies().isHeldCopy(event)
+                || (OldScales.mayRescale(event) && isHeld(event));
     }
 
     public LocalCopies copies() {
@@ -298,6 +299,9 @@ public final class Visibility implements Rows.Hiding, World {
                 Event shown = new HeldValuesInEchoes(this).asShown(moved().asShown(row, event));
                 visitor.accept(state, shown);
                 state = shown.appliedTo(state, row.rel);
+            } else if (hasHadItsTurn(event) && OldScales.inPlaceOf(row, event) instanceof Event clearing) {
+                visitor.accept(state, clearing);
+                state = clearing.appliedTo(state, row.rel);
             }
         }
         return state;

@@ -69,6 +69,18 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
     }
 
+    /** An old correction finds no row if an earlier release has dropped its mapping. It is for the older row that an edition first brings back. */
+    static List<Mark> addressedTo(Claim row, List<Mark> marks) {
+        return marks.stream()
+                .map(mark -> mark.birth().isNone()
+                                && mark.stamp().isOld()
+                                && row.exists()
+                                && row.birth().isBefore(mark.stamp())
+                        ? new Mark(row.birth(), mark.column(), mark.cell())
+                        : mark)
+                .toList();
+    }
+
     /** Without a row it stays under its key, where a correction is listed as an orphan. */
     private void passOn(Speaker speaker) {
         Tables then = speaker.tables.before(asOf);
@@ -118,8 +130,12 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
         for (int c = 0; c < cells.length; c++) {
             if (cells[c] instanceof Cell cell
-                    && cell.value().equals(former.winner(c).value())) {
-                Tau age = former.winner(c).age();
+                    && former.cells().get(c).stream()
+                                    .filter(old -> old.value().equals(cell.value()))
+                                    .findFirst()
+                                    .orElse(null)
+                            instanceof Cell taken) {
+                Tau age = taken.age();
                 cells[c] = new Cell(
                         cell.value(),
                         cell.kind(),
@@ -130,7 +146,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                         cell.needs(),
                         cell.taint(),
                         cell.route(),
-                        former.winner(c).saw(),
+                        taken.saw(),
                         null);
             }
         }

@@ -82,6 +82,9 @@ final class Transition {
 
     /** Repeating is no news, unless something else has been said since. */
     private void start(@Nullable Statement old, long source, Claim body) {
+        if (next.txn.isEdition() && next.settled.isEmpty() && !next.marks.isEmpty()) {
+            next.marks = KeyedEdit.addressedTo(body, next.marks);
+        }
         if (body.exists() && body.birth().isSome() && (body.is(Claim.MOVED) || !next.passing.isEmpty())) {
             displaceLeavers(body);
         }

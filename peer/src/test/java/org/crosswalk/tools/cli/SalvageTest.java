@@ -200,8 +200,8 @@ class SalvageTest {
     }
 
     private void assertThatItStaysWithoutNetworkKeys() throws Exception {
-        for (String holder : Credentials.holdersIn(site.net())) {
-            Files.deleteIfExists(Credentials.of(site.net(), holder).folder().resolve("network.key"));
+        for (String holder : List.of("north", "south", "_authority")) {
+            Files.delete(Credentials.of(site.net(), holder).folder().resolve("network.key"));
         }
 
         salvage();
