@@ -10,6 +10,7 @@ import org.crosswalk.model.api.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --keep-rows}, what has come stays as it is. */
 class KeptRowsTest {
@@ -237,5 +238,28 @@ class KeptRowsTest {
 
         assertThat(story.apply(OUT).exams("south")).isEmpty();
         assertThat(story.status("south").orphans().count()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "south"})
+    void whatCameLateAlsoStaysIfItsSourceGetsTheEditionWithANewDisk(String target) {
+        String link = copy("north", "west");
+        Story story = new Story(link, OUT, "mapping visits: north.exam(id: e) -> " + target + ".visit(id: e).")
+                .without("north")
+                .without("south")
+                .applyKeepingRows(link, OUT)
+                .put("north", "exam", "e1", "A")
+                .catchUp("south");
+        story.host("north").wipe();
+
+        assertThat(story.catchUp("north").host(target).read().rows("visit")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail("a kept mapping still runs on its source's past, which a drop rewrites")
+    void theyOutlastTheDropOfAMappingThatHadFedTheirSource() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A").applyKeepingRows(OUT);
+
+        assertThat(story.apply().exams("west")).isEqualTo("e1 A");
     }
 }

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.formats;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

@@ -13,6 +13,7 @@ import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was entered after a backup or a snapshot is kept, next to what is entered once that has been put back. */
 class TwoHistoriesTest {

@@ -26,8 +26,9 @@ final class MissedEditions {
                 .reduce(Tau::max)
                 .orElse(Tau.NEVER);
         Tau missed = plan.atlas.numbers.versionsOf(plan.self).stream()
-                .filter(text -> !text.mapping().target().equals(self))
-                .flatMap(text -> Stream.of(text.from(), text.fate() == Fate.KEPT ? text.until() : Tau.NEVER))
+                .flatMap(text -> Stream.of(
+                        text.mapping().target().equals(self) ? Tau.NEVER : text.from(),
+                        text.fate() == Fate.KEPT ? text.until() : Tau.NEVER))
                 .filter(told::isBefore)
                 .reduce(Tau.NEVER, Tau::min);
         if (!missed.equals(Tau.NEVER) && hasLoggedAfter(missed, layers)) {

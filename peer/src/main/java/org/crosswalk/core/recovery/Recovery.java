@@ -301,16 +301,19 @@ public final class Recovery {
 
     private Phase beginRepair() {
         legacy.completeLog();
-        layers.batch().forEach(Space.LOG.key(), (key, entry) -> {
-            Tau stamp = Decoder.ofKey(key).tau();
-            meta.clock = Math.max(meta.clock, stamp.clock());
-            LogReader.forEachLateStart(stamp, entry, worker::startLate);
+        layers.batch().forEach(Space.LOG.key(), (key, _) -> {
+            meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
         });
         lostSources = SetAside.logThoseOfRetired(layers, clock);
         OvertakenUpdates.repeat(layers, clock);
         if (!legacy.isWholeStore()) {
             MissedEditions.logLateStart(layers, clock);
         }
+        layers.batch()
+                .forEach(
+                        Space.LOG.key(),
+                        (key, entry) ->
+                                LogReader.forEachLateStart(Decoder.ofKey(key).tau(), entry, worker::startLate));
         meta.repair = clock.forRepair(delivery.wallMs());
         delivery.outboxes.begin(root());
         delivery.deposits.log().noteRepair(meta.repair);

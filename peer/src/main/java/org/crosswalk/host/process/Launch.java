@@ -3,7 +3,9 @@ package org.crosswalk.host.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.definition.DefinitionChange;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * also do while no peer runs.
  *
  * @param sources the folder's files, if it takes those; null if it takes what is in force
- * @param warning what to say of edits that are not in force; empty if there are none
+ * @param warning what to say of edits that are not in force, or could not be checked; mostly empty
  * @param isRefused whether {@code apply} would not take those either
  */
 public record Launch(@Nullable Sources sources, Network network, String warning, boolean isRefused) {
@@ -88,8 +90,10 @@ public record Launch(@Nullable Sources sources, Network network, String warning,
             applied.requireSafe(change);
             Removals.requireNone(change);
             Applied.requireNoneRenamed(change);
+            List<String> unasked = new ArrayList<>();
+            Misfits.requireNone(folder, change, unasked::add);
             return isAdding
-                    ? of(edited)
+                    ? new Launch(edited, edited.read(), String.join(" ", unasked), false)
                     : new Launch(
                             null,
                             before,

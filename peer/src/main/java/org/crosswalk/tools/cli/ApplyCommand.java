@@ -7,6 +7,7 @@ import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.Sources;
 import org.crosswalk.host.process.Applied;
+import org.crosswalk.host.process.Misfits;
 import org.crosswalk.host.process.Removals;
 import org.crosswalk.model.network.Network;
 import picocli.CommandLine.Command;
@@ -70,7 +71,7 @@ final class ApplyCommand implements Callable<Integer> {
         } else {
             new ChangePreview(network.folder, change, keepsRows, all, out).print();
             applied.requireSafe(change);
-            Misfits.requireNone(network.folder, change, out);
+            Misfits.requireNone(network.folder, change, out::println);
         }
         if (preview) {
             return 0;

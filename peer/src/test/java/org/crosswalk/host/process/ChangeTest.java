@@ -3,6 +3,7 @@ package org.crosswalk.host.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.program.InventedIds;
 import org.crosswalk.host.definition.DefinitionChange;
@@ -69,6 +70,15 @@ class ChangeTest {
 
         assertThat(InventedIds.renamed(before, people(second.replace("second", "people"))))
                 .containsExactly("south.person.id");
+    }
+
+    @Test
+    void aPreviewNamesKeptRowsThatHaveComeThroughAChangedTable() {
+        Network before = network("");
+        Network kept = new Network(before.peers(), List.of()).after(before, Edition.stampAfter(5), true);
+        Network after = new Network(network("DEFAULT 1").peers(), List.of());
+
+        assertThat(new DefinitionChange(kept, after).reach()).contains("south.exam");
     }
 
     private static Network people(String mappings) {
