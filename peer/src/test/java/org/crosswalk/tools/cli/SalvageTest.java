@@ -175,6 +175,8 @@ class SalvageTest {
     @Test
     void alsoIfAllSecretsAreLost() throws Exception {
         fillInAnExaminer();
+        assertThat(site.rows("south", "SELECT * FROM thesis")).isEqualTo("[[1,77]]");
+        site.down();
         assertThatItStaysWithoutNetworkKeys();
     }
 
@@ -204,7 +206,7 @@ class SalvageTest {
             Files.delete(Credentials.of(site.net(), holder).folder().resolve("network.key"));
         }
 
-        salvage();
+        assertThat(salvageStopped()).contains("network.key");
 
         assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
     }
@@ -222,6 +224,10 @@ class SalvageTest {
 
     private String salvage() throws Exception {
         site.kill("south");
+        return salvageStopped();
+    }
+
+    private String salvageStopped() {
         return run(
                 0,
                 "salvage",
