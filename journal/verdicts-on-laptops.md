@@ -39,6 +39,7 @@ An entry counts as `on_one_disk` until it is deposited. If the disk is lost befo
 ## What failed
 
 - Taking a row for the laptop's own by its birth missed one that it had adopted, which keeps the campus's birth. The random judge found that in its first 60 seeds.
+- Telling a laptop of a deleted row too locked it out of the next row under that key, as a tester found.
 - With only the verdicts kept, new ranks still took a regrade back, since the laptop withdrew it with its copy.
 - Judging undos at the campus refused the undo of a refused edit too. A change now passes if it leaves the laptop's word at the campus as it is.
 

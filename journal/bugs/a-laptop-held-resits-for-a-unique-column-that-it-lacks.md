@@ -4,6 +4,6 @@
 
 **Cause.** It showed the column's default in both.
 
-**Fix.** It leaves such a rule to its campus, like a `CHECK` (`UnsentColumns`).
+**Fix.** It leaves such a rule to its campus, like a `CHECK` (`UnsentColumns`), row by row. At first it did so for the whole table, and a tester found that it then took a duplicate of a row that it has whole.
 
 **Test.** `OtherSchemasOfLaptopsTest.soIsAUniqueRule`.

@@ -76,6 +76,19 @@ class AcceptedEditsTest {
         assertThat(net.refused()).isEmpty();
     }
 
+    @Test
+    void notAStrangerWhoHasGotItsStudentsFormerNumber() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.cluster.host("pad").setOffline(true);
+        net.edit("pad", "set exam 1 grade C");
+        net.edit("north", "set student ada id al", "set exam 1 id 3");
+        net.edit("south", "put student ada Art Other");
+
+        net.edit("pad", "set exam 1 grade A");
+
+        assertThatExamsStay(net, "2 cy A1 C, 3 al L1 A");
+    }
+
     private static void assertThatExamsStay(LimitedLaptop net, String exams) {
         net.cluster.host("pad").setOffline(false);
         net.cluster.runUntilQuiet();

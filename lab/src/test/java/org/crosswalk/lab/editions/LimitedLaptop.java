@@ -14,8 +14,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.crosswalk.host.definition.Laptop;
 import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.host.definition.RightsReader;
 import org.crosswalk.host.definition.Sources;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
@@ -96,6 +98,15 @@ final class LimitedLaptop implements Observer {
                 peer,
                 null,
                 Stream.of(edits).map(edit -> parse(peer, edit.split(" ", -1))).toList());
+    }
+
+    /** One edit of a person at north. */
+    Outcome submitWith(String right, String edit) {
+        Edit author =
+                new Edit.Author(RightsReader.read("ada", List.of(right), network.peer("north"), Assertions::fail));
+        Outcome outcome = cluster.commit("north", null, List.of(parse("north", edit.split(" ", -1)), author));
+        cluster.runUntilQuiet();
+        return outcome;
     }
 
     /** Runs until all is quiet, and returns the transaction. */

@@ -136,6 +136,21 @@ class OtherSchemasOfLaptopsTest {
     }
 
     @Test
+    void aUniqueRuleStillCountsAmongTheRowsThatItHasWhole() {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replace("DEFAULT 'new'", "DEFAULT 'new', UNIQUE (name, state)"),
+                1,
+                true,
+                Map.of(),
+                "write student where faculty = 'Law'",
+                "read student(name)");
+
+        assertThat(net.submit("pad", "put student bo Law Ada"))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.code()).isEqualTo("unique"));
+    }
+
+    @Test
     void aCommentEndsNoRight() {
         LimitedLaptop net =
                 new LimitedLaptop(1, true, Map.of("student", "faculty = 'Law' -- and of those:\n AND state = 'new'"));

@@ -8,6 +8,7 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That a row has once met a laptop's rights does not let a laptop change it. */
 class RowsThatHaveLeftTest {
@@ -133,7 +134,7 @@ class RowsThatHaveLeftTest {
         net.edit("pad", "put exam 3 ada L1 F");
         net.edit("north", "set exam 3 course A1");
         net.edit("north", "delete exam 3");
-        assertThatItIsForbidden(net, "set exam 3 id 4");
+        assertThatItIsRefused(net, "set exam 3 id 4");
     }
 
     @Test
@@ -172,6 +173,49 @@ class RowsThatHaveLeftTest {
         LimitedLaptop net = new LimitedLaptop(1, false, Map.of(), "write student(id, faculty, name)");
         net.edit("pad", "put student bo Law Bo NULL");
         assertThatItIsRefused(net, "put student dee Law Di NULL NULL");
+    }
+
+    @Test
+    @ExpectedToFail("no index finds a row by the birth of one that has moved into it")
+    void norAPersonByUndoingWhatALaptopHasMovedIntoAnotherRow() {
+        LimitedLaptop net = new LimitedLaptop(file -> file.replaceAll("mapping north_.*", ""), 1, true, LAW);
+        String right = "write exam(grade) where id = '4'";
+        net.edit("south", "put student bo Law Bo", "put exam 3 bo L1 C");
+        net.cluster.host("south").setOffline(true);
+        net.edit("south", "set exam 3 grade B");
+        net.edit("pad", "set exam 3 id 4");
+        net.cluster.host("south").setOffline(false);
+        Outcome.Committed regrade = (Outcome.Committed) net.submitWith(right, "set exam 4 grade A");
+        net.edit("pad", "set exam 4 id 3");
+        String before = net.rows("north", "exam");
+
+        net.submitWith(right, "undo " + regrade.transaction());
+
+        assertThat(net.rows("north", "exam")).isEqualTo(before);
+    }
+
+    @Test
+    void theNextRowUnderItsKeyIsWithinTheRightsAgain() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1", "put exam 4 ada L1");
+        net.edit("south", "set exam 3 course A1", "set exam 4 course A1");
+        net.edit("north", "delete exam 3", "delete exam 4");
+        net.edit("north", "put exam 3 ada L1");
+
+        net.edit("pad", "set exam 3 grade A");
+        net.edit("pad", "delete exam 4");
+
+        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 A");
+    }
+
+    @Test
+    @ExpectedToFail("it is told only of a row's own conditions, and not of its parent's")
+    void itIsToldThatItsOwnExamHasPassedToAnotherFacultysStudent() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("pad", "put exam 3 ada L1");
+        net.edit("north", "set exam 3 student cy");
+
+        assertThat(net.submit("pad", "set exam 3 grade A")).isInstanceOf(Outcome.Refused.class);
     }
 
     private static void assertThatItIsForbidden(LimitedLaptop net, String edit) {

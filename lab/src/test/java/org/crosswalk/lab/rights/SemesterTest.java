@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SemesterTest {
     static LongStream seeds() {
-        return LongStream.range(0, 12);
+        return LongStream.concat(LongStream.range(0, 12), LongStream.of(5_489, 20_653));
     }
 
     @ParameterizedTest

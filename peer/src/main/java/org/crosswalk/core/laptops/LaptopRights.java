@@ -162,9 +162,14 @@ final class LaptopRights {
         Rel rel = change.rel;
         List<Value> key = plan.open(change.row);
         return !rel.isBindings()
-                && (change.kind != State.END || isOwnEnd(change))
+                && (change.kind != State.END || isOwnEnd(change) || endsARefusedMove(change, past))
                 && LaptopChange.saysNothingNew(
                         change, past.lastState(rel, key), past.last().row(rel, key));
+    }
+
+    /** A row keeps its birth under a new key, where the campus has then never had it. */
+    private boolean endsARefusedMove(Change change, Past past) {
+        return change.body.root().origin() == laptop && !findsItsRow(change, past);
     }
 
     /** For a change that it does not always allow. */
@@ -411,8 +416,11 @@ final class LaptopRights {
                 });
     }
 
+    /** A row that has gone from its key is judged with the parents that it had, whoever has their keys now. */
     private boolean allowsEdit(Image row, Map<Integer, Value> cells, Past past) {
-        return writes(row, cells, past) && allowsResult(row.rel(), row.values(), cells, past);
+        boolean keepsParents = cells.keySet().stream().noneMatch(c -> row.rel().isReference[c]);
+        return writes(row, cells, past)
+                && allowsResult(row.rel(), row.values(), cells, past, keepsParents ? past.whileThere(row) : past);
     }
 
     private TableRights rightsTo(Image row, Past past) {
@@ -423,15 +431,19 @@ final class LaptopRights {
 
     private boolean writes(Image row, Map<Integer, Value> cells, Past past) {
         return rightsTo(row, past).writes(row.values(), cells.keySet().stream().mapToInt(c -> c))
-                && hasParents(row.rel(), row.values(), isOwn(row), past, Set.of());
+                && hasParents(row.rel(), row.values(), isOwn(row), past.whileThere(row), Set.of());
     }
 
     /** A row that has the UNIQUE values already would become one with it, or could lose them. */
     private boolean allowsResult(Rel rel, Value[] before, Map<Integer, Value> cells, Past past) {
+        return allowsResult(rel, before, cells, past, past);
+    }
+
+    private boolean allowsResult(Rel rel, Value[] before, Map<Integer, Value> cells, Past past, Past ofParents) {
         Value[] after = before.clone();
         cells.forEach((column, value) -> after[column] = value);
         return limit(rel).rights().writes(after, cells.keySet().stream().mapToInt(c -> c))
-                && hasParents(rel, after, true, past, Set.of())
+                && hasParents(rel, after, true, ofParents, Set.of())
                 && limit(rel).foreignKeys().stream()
                         .filter(key -> !Collections.disjoint(key.columns(), cells.keySet()))
                         .allMatch(key ->
@@ -441,9 +453,11 @@ final class LaptopRights {
     }
 
     private Stream<Image> rivalsByUnique(Rel rel, Value[] row, Map<Integer, Value> cells, Past past) {
-        return limit(rel).uniques().stream()
-                .filter(unique -> !Collections.disjoint(unique, cells.keySet()))
-                .flatMap(unique -> past.rows(rel, unique, at(row, unique)).stream());
+        return limit(rel).unknownUniques().entrySet().stream()
+                .filter(rule -> !Collections.disjoint(rule.getKey(), cells.keySet())
+                        && !rule.getValue().test(row))
+                .flatMap(rule -> past.rows(rel, rule.getKey(), at(row, rule.getKey())).stream()
+                        .filter(rival -> !rule.getValue().test(rival.values())));
     }
 
     /**

@@ -96,6 +96,17 @@ final class Past {
                 .isPresent();
     }
 
+    /** Up to the last moment at which a row had its key, if it has had it. */
+    Past whileThere(Image row) {
+        return Stream.iterate(new Moment(end.previous()), Objects::nonNull, Moment::earlier)
+                .filter(moment -> new Tables(plan, moment).row(row.rel(), row.at(row.rel().key)) instanceof Image then
+                        && then.life().births().has(row.life().birth()))
+                .findFirst()
+                .filter(moment -> !moment.tau.equals(end.previous()))
+                .map(moment -> new Past(plan, rows, start, first, moment.tau.next(), topics))
+                .orElse(this);
+    }
+
     Past lastMoment() {
         return since(end.clock());
     }

@@ -3,12 +3,14 @@ package org.crosswalk.core.laptops;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.admission.holds.UnsentColumns;
 import org.crosswalk.core.meaning.Cell;
@@ -25,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  * A laptop's rights to one table, from all editions.
  *
  * @param references the foreign keys by which the rights to a parent limit this table
+ * @param unknownUniques for each UNIQUE rule, the rows in which this peer cannot test it
  * @param defaults by column, each that it has ever had at the laptop
  */
 record TableLimit(
         TableRights rights,
         List<Table.ForeignKey> foreignKeys,
         List<Table.ForeignKey> references,
-        List<List<Integer>> uniques,
+        Map<List<Integer>, Predicate<Value[]>> unknownUniques,
         SetMultimap<Integer, Value> defaults) {
 
     /** A foreign key counts only if the table had it when it came under the rights. The laptop's mappings know no later one. */
@@ -60,7 +63,7 @@ record TableLimit(
                 new TableRights(table, List.copyOf(rights)),
                 foreignKeys,
                 references,
-                new UnsentColumns(plan, table).knownUniques(),
+                Maps.toMap(table.uniques(), new UnsentColumns(plan, table)::lackingAnyOf),
                 defaults);
     }
 

@@ -40,10 +40,12 @@ public final class UnmetRights {
         }
     }
 
-    /** At a campus, once a speaker has given what its mappings give. A row that was deleted here may still be on the laptop that entered it. */
+    /** At a campus, once a speaker has given what its mappings give. */
     void announce(Speaker speaker, Announcements announcements, List<Given> given) {
         Rel rel = speaker.rel;
-        if (!limits.containsKey(rel)) {
+        if (!limits.containsKey(rel)
+                || speaker.tables.world.sibling(rel, speaker.key).live(rel) == null
+                || !(speaker.tables.row(rel, speaker.key, true) instanceof Image row)) {
             return;
         }
         List<Given> supports = given.stream()
@@ -58,27 +60,20 @@ public final class UnmetRights {
                         .name()
                         .equals(rel.table.name()))
                 .toList();
-        for (Life life : speaker.tables.world.sibling(rel, speaker.key).lives(rel)) {
-            Image row = life.isLive()
-                    ? speaker.tables.row(rel, speaker.key, true)
-                    : life.isHidden ? speaker.tables.ghost(rel, new Image.Piece(speaker.key, life)) : null;
-            for (Limit limit : limits.get(rel)) {
-                if (row != null
-                        && !Right.isMet(limit.condition, row.values())
-                        && mayBeMisled(limit, life, row, supports)) {
-                    announcements.open(limit.laptop, tag(rel, speaker.key, limit.condition));
-                }
+        for (Limit limit : limits.get(rel)) {
+            if (!Right.isMet(limit.condition, row.values()) && mayBeMisled(limit, row, supports)) {
+                announcements.open(limit.laptop, tag(rel, speaker.key, limit.condition));
             }
         }
     }
 
-    private static boolean mayBeMisled(Limit limit, Life life, Image row, List<Given> supports) {
+    private static boolean mayBeMisled(Limit limit, Image row, List<Given> supports) {
         List<Claim> sent = supports.stream()
                 .filter(one -> one.peer() == limit.laptop)
                 .map(Given::claim)
                 .toList();
         boolean hasIt = !sent.isEmpty()
-                || life.statements.stream()
+                || row.witnesses().stream()
                         .anyMatch(support -> support.claim().root().origin() == limit.laptop);
         return hasIt
                 && limit.condition.slots().stream()

@@ -47,7 +47,7 @@ record Router(List<ApiRoute> routes, Keyring keyring) {
                         ? "this peer's tokens have been replaced; copy its new folder under secrets/ to its machine"
                         : "send this peer's token as 'Authorization: Bearer TOKEN'"
                                 + (keyring.awaitsPeople()
-                                        ? "; people's tokens work again once it has met a neighbour"
+                                        ? "; people's tokens work again once it has met all its neighbours"
                                         : ""));
     }
 

@@ -105,7 +105,7 @@ public final class RunningPeer implements AutoCloseable {
         Released released = new Released(credentials, FormerNeighbours.of(network, name));
         links.define(network, name);
         Keeper keeper = new Keeper(network, name, credentials, keyring, released.names(), data, links);
-        LentPeople lent = new LentPeople(credentials, keeper);
+        LentPeople lent = new LentPeople(credentials, keeper, network, name);
         lent.settleSoon();
         api.serve(network, name, keeper);
         this.network = network;

@@ -8,11 +8,14 @@ import static org.crosswalk.tools.cli.Site.run;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.People;
 import org.crosswalk.host.process.RunningPeer;
+import org.crosswalk.host.process.TestNetwork;
+import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,31 @@ class UserCommandTest extends WithClerks {
         assertThat(bo.get("/v1/status")).startsWith("401");
         new People(Credentials.of(registry.folder, "north")).remove("ada");
         assertThat(run(0, "user", "list", spare, "north")).doesNotContain("ada");
+    }
+
+    @Test
+    void oneNeighbourCannotVouchThatABundleHasMetNoOther() throws Exception {
+        Path folder = scratch.resolve("three");
+        Network network = new TestNetwork(folder)
+                .campus("north")
+                .campus("south")
+                .campus("west")
+                .students("north", "south")
+                .students("north", "west")
+                .read();
+        People people = new People(Credentials.of(folder, "north"));
+        try (var _ = RunningPeer.start(folder, network, "west", scratch.resolve("w"))) {
+            RunningPeer.start(folder, network, "north", scratch.resolve("n")).close();
+            people.add("ada", List.of("read *"), 0);
+            run(0, "bundle", folder, "north", scratch.resolve("bundle"));
+
+            try (var _ = RunningPeer.start(folder, network, "north", scratch.resolve("n"))) {
+                assertThat(people.list()).isEmpty();
+                try (var _ = RunningPeer.start(folder, network, "south", scratch.resolve("s"))) {
+                    await("her return", () -> !people.list().isEmpty());
+                }
+            }
+        }
     }
 
     @Test

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** The schema's rules, and the visible rows that have given values. */
 public final class Constraints {
     /** Some columns of a table: its key, a UNIQUE rule, or a foreign key. */
-    public record Columns(Rel rel, int[] columns, Access access, long id) {
-        /** Null if one is NULL. */
+    public record Columns(Rel rel, int[] columns, Access access, long id, Predicate<Value[]> isUnknown) {
+        /** Null if one is NULL, or a laptop has not been sent it. */
         public Value @Nullable [] of(Value @Nullable [] row) {
-            if (row == null) {
+            if (row == null || isUnknown.test(row)) {
                 return null;
             }
             Value[] values = new Value[columns.length];
@@ -75,10 +75,9 @@ public final class Constraints {
         this.rows = rows;
         this.visibility = visibility;
         for (Rel rel : plan.rels) {
-            List<Columns> uniques = new UnsentColumns(plan, rel.table)
-                    .knownUniques().stream()
-                            .map(unique -> columns(rel, unique, 0))
-                            .toList();
+            List<Columns> uniques = rel.table.uniques().stream()
+                    .map(unique -> columns(rel, unique, 0, new UnsentColumns(plan, rel.table).lackingAnyOf(unique)))
+                    .toList();
             rules.add(new Rules(
                     columns(rel, rel.table.key(), 0),
                     uniques,
@@ -99,11 +98,16 @@ public final class Constraints {
     }
 
     private static Columns columns(Rel rel, List<Integer> columns, int role) {
+        return columns(rel, columns, role, _ -> false);
+    }
+
+    private static Columns columns(Rel rel, List<Integer> columns, int role, Predicate<Value[]> isUnknown) {
         return new Columns(
                 rel,
                 Rel.ints(columns),
                 rel.access(columns),
-                Rel.hash((rel.index + " " + columns + role).getBytes(StandardCharsets.UTF_8)));
+                Rel.hash((rel.index + " " + columns + role).getBytes(StandardCharsets.UTF_8)),
+                isUnknown);
     }
 
     public Rules of(Rel rel) {

@@ -2,6 +2,7 @@ package org.crosswalk.core.admission.holds;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
@@ -15,19 +16,15 @@ public record UnsentColumns(Plan plan, Table table) {
         return rights() instanceof TableRights rights && !rights.reads(row, column) && isLeftOut(column);
     }
 
-    /** The UNIQUE rules that this peer can test. A default would stand in for what it lacks, and clash. */
-    public List<List<Integer>> knownUniques() {
-        return rights() instanceof TableRights rights
-                ? table.uniques().stream()
-                        .filter(unique -> unique.stream()
-                                .allMatch(c -> rights.readsByKey(List.of(), c)
-                                        || !isLeftOut(c)
-                                        || !table.columns()
-                                                .get(c)
-                                                .defaultValue()
-                                                .isReal()))
-                        .toList()
-                : table.uniques();
+    /** Tells the rows in which a default stands in for one of these columns. Those would clash under a UNIQUE rule. */
+    public Predicate<Value[]> lackingAnyOf(List<Integer> columns) {
+        if (!(rights() instanceof TableRights rights)) {
+            return _ -> false;
+        }
+        List<Integer> doubtful = columns.stream()
+                .filter(c -> table.columns().get(c).defaultValue().isReal() && isLeftOut(c))
+                .toList();
+        return row -> doubtful.stream().anyMatch(c -> !rights.reads(row, c));
     }
 
     private @Nullable TableRights rights() {
