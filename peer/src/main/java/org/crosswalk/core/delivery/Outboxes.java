@@ -177,6 +177,7 @@ public final class Outboxes {
         entry.awaitedBy = link.isLaptop && wave.origin() == link.peer && !entry.isRepair ? cause : null;
         syncUnlessRecovering();
         link.pace.noteQueued(entry.weight);
+        link.presence.noteQueued(entry.weight);
         if (entry.cause != null && entry.cause.from == null && !isLaptop && !entry.isRepair) {
             answers.addRiders(entry, wave, changes);
         }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.core.storage.Limits;
 /**
  * Decides whether waves wait for a neighbour. While they do, its pace holds back their origins' commits. While it is <i>behind</i>, all that
  * is queued for it is stuck at once, and the others go on without it. This decides who waits, and never what a read shows.
@@ -9,8 +10,8 @@ package org.crosswalk.core.delivery;
  *                     or it has had no connection for 1 s, and either end was busy before
  * AWAITED to BEHIND   it has had no connection for 1 s; or it recovers; or this peer starts with a backlog for it;
  *                     or a message has waited for 4 s with both ends idle, so the line is too slow
- * SILENT to AWAITED   the same process is heard again within 6 s
- * SILENT to BEHIND    it is heard later, or has restarted
+ * SILENT to AWAITED   the same process is heard again within 6 s, or before much has been queued for it
+ * SILENT to BEHIND    it is heard otherwise
  * BEHIND to AWAITED   it has been sent its whole backlog, and has taken all but the last 2 s of that, or either end is busy
  * any to AWAITED      this peer ends its work offline, and has nothing queued for it
  * </pre>
@@ -22,6 +23,9 @@ final class Presence {
     private static final long DOWN_MS = 1_000;
     private static final long PATIENCE_MS = 4_000;
     private static final long FORGIVEN_MS = 6_000;
+
+    /** As many changes as one origin may have under way. */
+    private static final long FORGIVEN_WEIGHT = 2L * Limits.USUAL.unsealedRows();
 
     private enum State {
         AWAITED,
@@ -37,6 +41,7 @@ final class Presence {
     private long progressMs;
 
     private long timedOutMs;
+    private long weightSinceTimeOut;
     private long busyAtMs = Long.MIN_VALUE;
 
     Presence(Strain own) {
@@ -89,8 +94,9 @@ final class Presence {
 
     void progressed(long nowMs) {
         if (state == State.SILENT) {
-            // Its backlog is short. Were it to stay behind, a load that keeps it busy would never let it catch up.
-            state = nowMs < timedOutMs + FORGIVEN_MS ? State.AWAITED : State.BEHIND;
+            // Under load a paced backlog takes longer than its outage did, and all that is added meanwhile is stuck too.
+            boolean isShort = nowMs < timedOutMs + FORGIVEN_MS || weightSinceTimeOut <= FORGIVEN_WEIGHT;
+            state = isShort ? State.AWAITED : State.BEHIND;
             busyAtMs = state == State.AWAITED ? nowMs : busyAtMs;
         }
         progressMs = nowMs;
@@ -118,6 +124,11 @@ final class Presence {
         boolean mayBeStrained = isConnected ? !wasHeardLately(nowMs) : busyAtMs() + PATIENCE_MS > progressMs;
         state = mayBeStrained ? State.SILENT : State.BEHIND;
         timedOutMs = nowMs;
+        weightSinceTimeOut = 0;
+    }
+
+    void noteQueued(int weight) {
+        weightSinceTimeOut += weight;
     }
 
     /** It has the usual time to connect, as after a start. */

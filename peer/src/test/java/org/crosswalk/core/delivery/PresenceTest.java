@@ -54,12 +54,14 @@ class PresenceTest {
     }
 
     @Test
-    void aShortSilenceIsForgivenAndALongOneIsNot() {
+    void aShortSilenceIsForgivenAndALongOneWithALongBacklogIsNot() {
         timeOut();
+        presence.noteQueued(8_001);
         presence.progressed(9_000);
         assertThat(presence.isBehind()).isFalse();
 
         timeOut();
+        presence.noteQueued(8_001);
         presence.progressed(30_000);
         assertThat(presence.isBehind()).isTrue();
         presence.caughtUp(30_000, Long.MAX_VALUE);
