@@ -91,6 +91,7 @@ paths:
               additionalProperties: false
               properties:
                 sql: {type: array, minItems: 1, items: {type: string}}
+                for_edit: {type: boolean, description: No cell that is hidden from a person passes for a NULL.}
                 pending:
                   type: object
                   description: By table, what the statements are to see in place of the rows with these keys.
@@ -243,7 +244,7 @@ paths:
                         key: {$ref: "#/components/schemas/Cells"}
                         before: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
                         after: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
-                        moved_from: {$ref: "#/components/schemas/Cells", description: The key that an inserted row had until then.}
+                        moved_from: {$ref: "#/components/schemas/Cells", description: The key that the row in `after` had until then.}
                         hidden_before: {$ref: "#/components/schemas/Names", description: The columns that are null because a person may not read them in this row.}
                         hidden_after: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
@@ -348,6 +349,8 @@ paths:
                   hold: {$ref: "#/components/schemas/Hold"}
                   deletes_rows_of: {$ref: "#/components/schemas/Names"}
                   accepts_delete: {const: true}
+                  clears_values_of: {$ref: "#/components/schemas/Names"}
+                  accepts_null: {const: true}
                   removed: {const: true}
                   passing: {const: true}
                   passes_to: {$ref: "#/components/schemas/Names"}
@@ -610,6 +613,7 @@ components:
         user: {type: string, description: The person whose token it is.}
         people: {type: string, description: "For a token of the peer itself: changes whenever a person is added or removed."}
         deletes_accepted_by: {$ref: "#/components/schemas/Names"}
+        schema: {type: string, description: Changes whenever the definition of a table does.}
         tables:
           type: array
           items:
@@ -622,6 +626,14 @@ components:
               may_insert: {type: boolean, description: Only for a person.}
               may_delete: {type: boolean, description: Only for a person.}
               uniques: {type: array, items: {$ref: "#/components/schemas/Names"}}
+              checks:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    text: {type: string, description: "As it was written, on one line."}
+                    digest: {type: string, description: Changes whenever its meaning does.}
+                    columns: {$ref: "#/components/schemas/Names", description: "Those that it names, in that order, by their present names."}
               foreign_keys:
                 type: array
                 items:

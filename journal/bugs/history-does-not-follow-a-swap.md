@@ -1,9 +1,11 @@
-# History does not follow a swap (open)
+# History did not follow a swap
 
 **Found by** trying other shapes of [a new key](history-ended-at-a-new-key.md).
 
-**Seen.** Two exams swap their keys in one transaction. Each key lists an update, after the other exam's past.
+**How it showed.** Two exams swapped their keys in one transaction. Each key listed an update, after the other exam's past.
 
-**Cause.** `Moves` looks for an earlier key only at an insert. Doing so at each update would fold a row's past once for each of its changes.
+**Cause.** `Moves` looked for an earlier key only at an insert.
 
-**Test.** `ChangedKeysTest.historyFollowsRowsThatSwapTheirKeys`, expected to fail.
+**Fix.** It does so wherever a key has another row than before, by its birth.
+
+**Test.** `ChangedKeysTest`.

@@ -19,7 +19,7 @@ const line = entry => html('li', {},
   cells(entry));
 
 /** Before each row that came from another key stand its changes there. Its arrival then tells only what else it changed. */
-async function withTheirPast(entries, listed = new Set()) {
+export async function withTheirPast(entries, listed = new Set()) {
   const all = [];
   for (const entry of entries) {
     if (listed.has(JSON.stringify(entry))) continue;
@@ -27,7 +27,7 @@ async function withTheirPast(entries, listed = new Set()) {
     const there = entry.moved_from ? await historyOfRow(entry.table, entry.moved_from) : [];
     const end = there.findIndex(({transaction}) => transaction === entry.transaction);
     const earlier = there.slice(0, Math.max(0, end));
-    all.push(await withTheirPast(earlier.slice(earlier.findLastIndex(({before}) => !before)), listed),
+    all.push(await withTheirPast(earlier.slice(earlier.findLastIndex(change => !change.before || change.moved_from)), listed),
       end < 0 ? entry : {...entry, before: there[end].before, hidden_before: there[end].hidden_before});
   }
   return all.flat();

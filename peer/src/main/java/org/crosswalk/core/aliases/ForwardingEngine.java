@@ -75,8 +75,8 @@ abstract class ForwardingEngine implements Engine {
                 of.hold() == null ? null : shown(of.hold()),
                 of.loss() == null ? null : shown(of.loss()),
                 of.isRemoved(),
-                of.deletesRowsOf(),
-                of.acceptsDelete(),
+                of.deletes(),
+                of.nulls(),
                 of.recipients(),
                 of.isPassing());
     }

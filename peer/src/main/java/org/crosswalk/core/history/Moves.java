@@ -11,6 +11,7 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.api.Search;
@@ -33,24 +34,25 @@ final class Moves {
         this.sources = sources;
     }
 
-    /** It finds nothing unless the change is an insert. */
+    /** It finds nothing unless the change is an insert, or has put another row in the place of one, as a swap of keys does. */
     Search<Optional<Step.Change>> before(Difference difference) {
         Rel rel = sources.plan().rels.get(difference.row().table());
         List<Value> key = difference.row().key();
         Tau txn = difference.change().at();
         PastRows past = new PastRows(sources, txn);
         Optional<Image> row = Optional.of(difference.change())
-                .filter(change -> change.before() == null && change.after() != null)
-                .map(_ -> past.after(txn).image(rel, key));
+                .filter(change -> change.after() != null && (change.before() == null || mayHaveBegun(rel, key, txn)))
+                .map(_ -> past.after(txn).image(rel, key))
+                .filter(image -> difference.change().before() == null
+                        || (mayHaveMoved(image, txn)
+                                && past.before(txn).image(rel, key) instanceof Image was
+                                && !isOneRow(was, image)));
         Optional<List<Value>> respelled = row.stream()
                 .flatMap(image -> image.parts().stream())
-                .flatMap(part -> Optional.ofNullable(past.before(txn).image(rel, part.key()))
-                        .filter(was -> was.parts().stream()
-                                .anyMatch(old -> old.life()
-                                                .births()
-                                                .has(part.life().birth())
-                                        || old.life().birth().equals(part.life().birth())))
-                        .stream())
+                .flatMap(
+                        part -> Optional.ofNullable(past.before(txn).image(rel, part.key()))
+                                .filter(was -> wasPartOf(was, part))
+                                .stream())
                 .map(was -> was.at(rel.key))
                 .filter(other -> !other.equals(key))
                 .findFirst();
@@ -72,6 +74,31 @@ final class Moves {
                                 new PastRows(sources, txn).before(txn).row(rel, old)));
             }
         };
+    }
+
+    /** Spares most updates a fold of their row's past, which is long if they are many. */
+    private boolean mayHaveBegun(Rel rel, List<Value> key, Tau txn) {
+        for (List<Value> spelling : sources.visibility().tables().spellings(rel, rel.key, key)) {
+            Row item = sources.rows().get(rel, spelling);
+            sources.rows().reach(item, txn);
+            if (item.events.stream()
+                    .anyMatch(event ->
+                            (event.kind == State.START || event.kind == State.UNDO) && event.tau.isOfSameTxn(txn))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isOneRow(Image was, Image is) {
+        return is.parts().stream().anyMatch(part -> wasPartOf(was, part));
+    }
+
+    private static boolean wasPartOf(Image was, Image.Piece part) {
+        return was.parts().stream()
+                .map(Image.Piece::life)
+                .anyMatch(old -> old.births().has(part.life().birth())
+                        || old.birth().equals(part.life().birth()));
     }
 
     /** An own row that comes back may do so from another key, by an undo. */

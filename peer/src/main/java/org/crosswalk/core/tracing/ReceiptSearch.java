@@ -32,6 +32,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
     private final Iterator<Key> items;
     private final Iterator<Key> speakers;
     private final Set<String> originsOfDeleted = new TreeSet<>();
+    private final Set<String> originsOfCleared = new TreeSet<>();
     private final Set<Tau> births = new HashSet<>();
 
     private Receipt.State state = Receipt.State.SHOWN;
@@ -40,6 +41,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
     private int rows;
     private int removedRows;
     private boolean acceptsDelete;
+    private boolean acceptsNull;
 
     /** @param with the transactions with which neighbours have sent it here. Mostly that is itself alone */
     public ReceiptSearch(Traced traced, TransactionId transaction, List<TransactionId> with) {
@@ -98,7 +100,9 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         rows++;
         removedRows += row.isRemoved() ? 1 : 0;
         acceptsDelete |= row.isAcceptedDelete();
+        acceptsNull |= row.isAcceptedNull();
         row.originsOfDeleted().forEach(originsOfDeleted::add);
+        row.originsOfCleared().forEach(originsOfCleared::add);
         // While a later change of key is held, the row shows under the key that it came with.
         if (!events.stream()
                 .allMatch(event ->
@@ -125,8 +129,8 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
                         : new PresentReasons(traced).of(Tau.parse(hold.cursor()).txn(), hold),
                 shows ? loss : null,
                 shows && !isOwn && rows > 0 && removedRows == rows,
-                List.copyOf(originsOfDeleted),
-                acceptsDelete && !isOwn,
+                new Receipt.Removals(List.copyOf(originsOfDeleted), acceptsDelete && !isOwn),
+                new Receipt.Removals(List.copyOf(originsOfCleared), acceptsNull && !isOwn),
                 recipients.byName(),
                 isPassing));
     }

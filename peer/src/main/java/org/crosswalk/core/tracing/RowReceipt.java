@@ -142,11 +142,36 @@ final class RowReceipt {
                 .map(root -> traced.plan().peerName(root.origin()));
     }
 
+    /** The peers whose values it has set to NULL here. */
+    Stream<String> originsOfCleared() {
+        return entries.stream()
+                .filter(entry -> entry.event.kind == State.EDIT
+                        && entry.event.source == State.OWN
+                        && entry.cell.kind() == Cell.Kind.NULL)
+                .flatMap(entry -> Stream.ofNullable(item.stateAt(txn.previous()).live(rel))
+                        .flatMap(life -> Stream.concat(
+                                life.statements().stream().map(statement -> statement.claim()),
+                                life.patches().stream()))
+                        .flatMap(claim -> Authorship.cells(claim, entry.column)))
+                .filter(cell -> cell.kind() == Cell.Kind.ENTERED
+                        && cell.author().isSome()
+                        && cell.author().origin() != txn.origin())
+                .map(cell -> traced.plan().peerName(cell.author().origin()));
+    }
+
     /** Whether it is another peer's delete, and this one has accepted that. */
     boolean isAcceptedDelete() {
+        return accepted().anyMatch(event -> event.body.cells().length == 0);
+    }
+
+    /** The same for a NULL. */
+    boolean isAcceptedNull() {
+        return accepted().anyMatch(event -> event.body.cells().length > 0);
+    }
+
+    private Stream<Event> accepted() {
         return events.stream()
-                .anyMatch(event -> event.kind == State.ERASE
-                        && event.body.cells().length == 0
+                .filter(event -> event.kind == State.ERASE
                         && traced.plan().atlas.acceptsDeletes(rel.id, traced.plan().self, txn.origin()));
     }
 

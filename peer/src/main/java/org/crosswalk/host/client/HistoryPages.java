@@ -56,7 +56,7 @@ public record HistoryPages(PeerClient client) {
                     change.path("moved_from").toString())) {
                 if (earlier.path("transaction").equals(change.path("transaction"))) {
                     break;
-                } else if (earlier.path("before").isNull()) {
+                } else if (earlier.path("before").isNull() || earlier.has("moved_from")) {
                     life.clear();
                 }
                 life.add(earlier);

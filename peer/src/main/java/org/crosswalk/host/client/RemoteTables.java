@@ -70,9 +70,21 @@ public record RemoteTables(
 
     /** Answers on one snapshot, as if the pending changes were made. */
     public List<Answer> query(List<String> queries, List<Step.Change> pending) throws IOException {
+        return query(queries, pending, false);
+    }
+
+    /** The same for answers of which edits are made. No cell that the token may not read passes for a NULL. */
+    public List<Answer> queryForEdit(List<String> queries, List<Step.Change> pending) throws IOException {
+        return query(queries, pending, true);
+    }
+
+    private List<Answer> query(List<String> queries, List<Step.Change> pending, boolean isForEdit) throws IOException {
         byte[] request = Json.bytes(out -> {
             out.writeStartObject();
             Json.writeStrings(out, "sql", queries);
+            if (isForEdit) {
+                out.writeBooleanField("for_edit", true);
+            }
             out.writeObjectFieldStart("pending");
             for (var table : pending.stream()
                     .collect(groupingBy(change -> change.table().name()))

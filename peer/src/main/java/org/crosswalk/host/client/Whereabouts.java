@@ -71,6 +71,20 @@ public final class Whereabouts {
         }
     }
 
+    /** What stays with the peer that has entered it, with the fields by which the origin names such peers and one of them says otherwise. */
+    private record Kept(String owners, String accepted, String words) {
+        Place notedIn(Place place, Reply reply) {
+            return (place.state() == State.UNCONCERNED || place.state() == State.SHOWS)
+                            && !reply.receipt().has(accepted)
+                    ? new Place(place.state(), place.detail().isEmpty() ? words : place.detail() + "; " + words)
+                    : place;
+        }
+    }
+
+    private static final List<Kept> KEPT = List.of(
+            new Kept("deletes_rows_of", "accepts_delete", "it keeps the rows from which the deleted ones were made"),
+            new Kept("clears_values_of", "accepts_null", "it keeps the values from which the cleared ones were made"));
+
     /** So many ids fit into one address. */
     private static final int CARRIERS_AT_ONCE = 500;
 
@@ -154,15 +168,12 @@ public final class Whereabouts {
         addDownstream(network, replies, open);
         SortedMap<String, Place> places = new TreeMap<>();
         replies.forEach((peer, reply) -> places.put(peer, place(reply, senders.get(peer), open.contains(peer))));
-        for (JsonNode owner : replies.getOrDefault(origin, UNHEARD).receipt().path("deletes_rows_of")) {
-            places.computeIfPresent(
-                    owner.asText(),
-                    (peer, place) -> (place.state() == State.UNCONCERNED || place.state() == State.SHOWS)
-                                    && !requireNonNull(replies.get(peer))
-                                            .receipt()
-                                            .has("accepts_delete")
-                            ? new Place(place.state(), "it keeps the rows from which the deleted ones were made")
-                            : place);
+        for (Kept kept : KEPT) {
+            for (JsonNode owner :
+                    replies.getOrDefault(origin, UNHEARD).receipt().path(kept.owners)) {
+                places.computeIfPresent(
+                        owner.asText(), (peer, place) -> kept.notedIn(place, requireNonNull(replies.get(peer))));
+            }
         }
         return places;
     }

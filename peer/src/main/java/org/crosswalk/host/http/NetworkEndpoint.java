@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.client.TablesInForce;
 import org.crosswalk.host.credentials.Keyring;
+import org.crosswalk.host.definition.CheckReader;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.network.Mapping;
@@ -48,6 +50,7 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
                         .filter(this::acceptsDeletes)
                         .map(Peer::name)
                         .toList());
+        out.writeStringField("schema", TablesInForce.digest(peer));
         out.writeArrayFieldStart("tables");
         for (Table table : peer.tables().values()) {
             if (reads(rights, table, table.key())) {
@@ -102,6 +105,18 @@ record NetworkEndpoint(Network network, Peer peer, Keyring keyring) implements A
             Table parent = Objects.requireNonNull(peer.tables().get(reference.parent()));
             if (reads(rights, table, reference.columns()) && reads(rights, parent, reference.parentColumns())) {
                 foreignKey(out, table, parent, reference);
+            }
+        }
+        out.writeEndArray();
+        out.writeArrayFieldStart("checks");
+        for (Table.Check check : table.checks()) {
+            if (reads(rights, table, check.condition().slots())) {
+                out.writeStartObject();
+                out.writeStringField("text", check.text());
+                out.writeStringField("digest", CheckReader.digest(check));
+                Json.writeStrings(
+                        out, "columns", columnNames(table, check.condition().slots()));
+                out.writeEndObject();
             }
         }
         out.writeEndArray();

@@ -6,18 +6,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/query}.
  *
  * @param pending what the statements are to see in place of the rows with these keys
+ * @param isForEdit whether the client makes edits of the answers
  */
-record Query(List<String> statements, List<Step.Change> pending) {
+record Query(List<String> statements, List<Step.Change> pending, boolean isForEdit) {
     /** An edit that changes a key hides one row and shows another. */
     private static final int MAX_PENDING = 2 * CommitBody.MAX_EDITS;
 
@@ -25,7 +30,8 @@ record Query(List<String> statements, List<Step.Change> pending) {
 
     private static final String SHAPE = "'pending' must give for each table an array of objects with 'key' and 'row'";
 
-    static Query read(byte[] body, Peer peer) throws IOException {
+    static Query read(byte[] body, Peer peer, @Nullable Rights rights) throws IOException {
+        boolean isForEdit = false;
         List<String> statements = List.of();
         List<Step.Change> pending = new ArrayList<>();
         try (JsonParser in = Json.FACTORY.createParser(body)) {
@@ -34,15 +40,20 @@ record Query(List<String> statements, List<Step.Change> pending) {
                 in.nextToken();
                 switch (field) {
                     case "sql" -> statements = statements(in);
-                    case "pending" -> readPending(in, peer, pending);
+                    case "pending" -> readPending(in, peer, rights, pending);
+                    case "for_edit" -> {
+                        require(in.currentToken().isBoolean(), "'for_edit' must be true or false");
+                        isForEdit = in.getBooleanValue();
+                    }
                     default ->
-                        throw ApiError.malformed("unknown field '" + field + "'; the fields are 'sql' and 'pending'");
+                        throw ApiError.malformed(
+                                "unknown field '" + field + "'; the fields are 'sql', 'pending' and 'for_edit'");
                 }
             }
             require(in.nextToken() == null, "there is more after the query's closing brace");
         }
         require(!statements.isEmpty(), "a query needs 'sql', with at least one statement");
-        return new Query(statements, pending);
+        return new Query(statements, pending, isForEdit);
     }
 
     private static List<String> statements(JsonParser in) throws IOException {
@@ -58,7 +69,8 @@ record Query(List<String> statements, List<Step.Change> pending) {
         return statements;
     }
 
-    private static void readPending(JsonParser in, Peer peer, List<Step.Change> pending) throws IOException {
+    private static void readPending(JsonParser in, Peer peer, @Nullable Rights rights, List<Step.Change> pending)
+            throws IOException {
         require(in.hasToken(JsonToken.START_OBJECT), SHAPE);
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
             Table table = JsonRowReader.table(peer, name);
@@ -67,12 +79,12 @@ record Query(List<String> statements, List<Step.Change> pending) {
                 if (pending.size() == MAX_PENDING) {
                     throw ApiError.tooLarge("a query may have up to " + MAX_PENDING + " pending rows");
                 }
-                pending.add(change(in, table));
+                pending.add(change(in, table, rights));
             }
         }
     }
 
-    private static Step.Change change(JsonParser in, Table table) throws IOException {
+    private static Step.Change change(JsonParser in, Table table, @Nullable Rights rights) throws IOException {
         require(in.hasToken(JsonToken.START_OBJECT), SHAPE);
         List<Value> key = List.of();
         List<Value> row = null;
@@ -81,7 +93,9 @@ record Query(List<String> statements, List<Step.Change> pending) {
             switch (field) {
                 case "key" -> key = JsonRowReader.key(table, JsonRowReader.cells(in, table));
                 case "row" ->
-                    row = in.hasToken(JsonToken.VALUE_NULL) ? null : whole(table, JsonRowReader.cells(in, table));
+                    row = in.hasToken(JsonToken.VALUE_NULL)
+                            ? null
+                            : whole(table, rights, JsonRowReader.cells(in, table));
                 default -> throw ApiError.malformed(SHAPE);
             }
         }
@@ -92,7 +106,12 @@ record Query(List<String> statements, List<Step.Change> pending) {
         return new Step.Change(table, key, row);
     }
 
-    private static List<Value> whole(Table table, Map<Integer, Value> cells) {
+    /** A person need not know of the columns that she may not read. */
+    private static List<Value> whole(Table table, @Nullable Rights rights, Map<Integer, Value> given) {
+        Map<Integer, Value> cells = new TreeMap<>(given);
+        IntStream.range(0, table.columns().size())
+                .filter(column -> rights != null && !rights.of(table).readable().contains(column))
+                .forEach(column -> cells.putIfAbsent(column, Value.NULL));
         require(cells.size() == table.columns().size(), "a pending row needs every column of its table");
         return List.copyOf(cells.values());
     }

@@ -35,7 +35,7 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
     @Override
     public CompletableFuture<Reply> answer(Request request) {
         return workers.run(() -> {
-            Query query = Query.read(request.body(), peer);
+            Query query = Query.read(request.body(), peer, request.rights());
             return SqlTables.retrying(() -> run(query, request.rights()));
         });
     }
@@ -48,7 +48,12 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
             out.writeArrayFieldStart("results");
             Readiness.instance(keeper)
                     .tables()
-                    .query(query.statements(), query.pending(), rights, new JsonResults(out, answer));
+                    .query(
+                            query.statements(),
+                            query.pending(),
+                            query.isForEdit(),
+                            rights,
+                            new JsonResults(out, answer));
             out.writeEndArray();
             out.writeEndObject();
         }

@@ -81,10 +81,8 @@ final class ReportsInJson {
                             ? receipt.hold()
                             : Redaction.hold(receipt.hold(), Redaction.isHersByKey(receipt.hold(), rights)));
         }
-        if (!receipt.deletesRowsOf().isEmpty()) {
-            Json.writeStrings(out, "deletes_rows_of", receipt.deletesRowsOf());
-        }
-        flag(out, "accepts_delete", receipt.acceptsDelete());
+        removals(out, "deletes_rows_of", "accepts_delete", receipt.deletes());
+        removals(out, "clears_values_of", "accepts_null", receipt.nulls());
         flag(out, "removed", receipt.isRemoved());
         flag(out, "passing", receipt.isPassing());
         Json.writeStrings(out, "passes_to", List.copyOf(receipt.recipients().keySet()));
@@ -94,6 +92,14 @@ final class ReportsInJson {
         }
         out.writeEndObject();
         out.writeEndObject();
+    }
+
+    private static void removals(JsonGenerator out, String owners, String accepted, Receipt.Removals removals)
+            throws IOException {
+        if (!removals.owners().isEmpty()) {
+            Json.writeStrings(out, owners, removals.owners());
+        }
+        flag(out, accepted, removals.isAccepted());
     }
 
     private static void flag(JsonGenerator out, String name, boolean isSet) throws IOException {

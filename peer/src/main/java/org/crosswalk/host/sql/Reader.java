@@ -83,6 +83,7 @@ final class Reader implements AutoCloseable {
     void query(
             List<String> statements,
             List<Step.Change> pending,
+            boolean isForEdit,
             @Nullable Rights rights,
             Deadline deadline,
             Results results)
@@ -92,7 +93,7 @@ final class Reader implements AutoCloseable {
         for (int i = 0; i < statements.size(); i++) {
             String which = statements.size() == 1 ? "" : "statement " + (i + 1) + ": ";
             try {
-                answer(statements.get(i), rights, deadline, results);
+                answer(statements.get(i), isForEdit, rights, deadline, results);
             } catch (QueryException e) {
                 throw new QueryException(e.reason(), which + e.getMessage());
             } catch (StatementException | ValueException e) {
@@ -112,10 +113,11 @@ final class Reader implements AutoCloseable {
         }
     }
 
-    private void answer(String sql, @Nullable Rights rights, Deadline deadline, Results results)
+    private void answer(String sql, boolean isForEdit, @Nullable Rights rights, Deadline deadline, Results results)
             throws SQLException, IOException {
         requireTime(deadline);
-        TranslatedQuery query = new TranslatedQuery(sql, peer, rights, overlaid, () -> requireTime(deadline));
+        TranslatedQuery query =
+                new TranslatedQuery(sql, peer, rights, overlaid, isForEdit, () -> requireTime(deadline));
         int maxValueBytes = Math.min(MAX_ANSWER_BYTES, MAX_BUFFERED_BYTES / query.buffers());
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_LENGTH, maxValueBytes);
         execute(query, deadline, true, results);

@@ -85,13 +85,24 @@ public final class SqlTables implements AutoCloseable {
      */
     public void query(List<String> statements, List<Step.Change> pending, @Nullable Rights rights, Results results)
             throws IOException {
+        query(statements, pending, false, rights, results);
+    }
+
+    /** If edits are made of the answers, no hidden cell passes for a NULL. */
+    public void query(
+            List<String> statements,
+            List<Step.Change> pending,
+            boolean isForEdit,
+            @Nullable Rights rights,
+            Results results)
+            throws IOException {
         read(
-                (reader, deadline) -> reader.query(statements, pending, rights, deadline, results),
+                (reader, deadline) -> reader.query(statements, pending, isForEdit, rights, deadline, results),
                 unread -> (reader, deadline) -> {
                     Map<List<Object>, Step.Change> latest = new LinkedHashMap<>();
                     Stream.concat(unread.stream().flatMap(step -> step.changes().stream()), pending.stream())
                             .forEach(change -> latest.put(List.of(change.table().name(), change.key()), change));
-                    reader.query(statements, List.copyOf(latest.values()), rights, deadline, results);
+                    reader.query(statements, List.copyOf(latest.values()), isForEdit, rights, deadline, results);
                 });
     }
 

@@ -26,7 +26,7 @@ public record HistoryQuery(
     /**
      * What one transaction did to one row. {@code before} and {@code after} have the same table and key.
      *
-     * @param movedFrom for an insert that only gives a row another key: the row under its old one
+     * @param movedFrom if the row has come from another key: the row under that one
      */
     public record Entry(
             String transaction,

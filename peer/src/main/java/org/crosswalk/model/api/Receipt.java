@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loss a value of its own that does not show, or else one that its insert has displaced
  * @param isRemoved other origins have since taken away all the rows that it came to
- * @param deletesRowsOf at its origin: the peers whose rows it has deleted there
- * @param acceptsDelete elsewhere: one of those deletes has come here, and counts
+ * @param deletes of derived rows
+ * @param nulls in the place of derived values
  * @param recipients the neighbours that were sent some of it, each with the transactions in which that was
  * @param isPassing there may be more of those yet
  */
@@ -19,12 +19,22 @@ public record Receipt(
         @Nullable Hold hold,
         @Nullable Loss loss,
         boolean isRemoved,
-        List<String> deletesRowsOf,
-        boolean acceptsDelete,
+        Removals deletes,
+        Removals nulls,
         Map<String, List<String>> recipients,
         boolean isPassing) {
     public Receipt(State state, @Nullable Hold hold) {
-        this(state, hold, null, false, List.of(), false, Map.of(), false);
+        this(state, hold, null, false, Removals.NONE, Removals.NONE, Map.of(), false);
+    }
+
+    /**
+     * What a transaction takes away that others have entered.
+     *
+     * @param owners at its origin: those peers
+     * @param isAccepted elsewhere: some of that has come here, and counts
+     */
+    public record Removals(List<String> owners, boolean isAccepted) {
+        static final Removals NONE = new Removals(List.of(), false);
     }
 
     public enum State {

@@ -54,7 +54,7 @@ final class ExportCommand implements Callable<Integer> {
 
     /** Returns the number of rows. */
     private long writeTo(Writer out) throws IOException {
-        RemoteTables remote = peer.tablesInFolder();
+        RemoteTables remote = peer.tables();
         PeerClient.Export export = remote.client().export(remote.table(table).name());
         try (Reader csv = new InputStreamReader(export.csv(), UTF_8)) {
             csv.transferTo(out);

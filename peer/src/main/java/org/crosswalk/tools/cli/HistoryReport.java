@@ -3,6 +3,8 @@ package org.crosswalk.tools.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import org.crosswalk.model.value.Value;
 /** Prints a history page by page. A table has a line for each change of a row, and CSV one for each changed cell. */
 final class HistoryReport {
     private static final List<String> WHO = List.of("time", "transaction", "user", "reason");
+    private static final String HIDDEN = "(hidden)";
 
     private final AnswerFormat format;
     private final PrintWriter out;
@@ -31,7 +34,7 @@ final class HistoryReport {
 
     void print(List<JsonNode> entries) throws IOException {
         switch (format) {
-            case TABLE -> table(entries);
+            case TABLE -> table(Lists.transform(entries, HistoryReport::ofOneRow));
             case JSON -> json(entries);
             case CSV -> csv(entries);
         }
@@ -64,7 +67,9 @@ final class HistoryReport {
             String cells = changedColumns(entry)
                     .filter(column -> !entry.path("key").has(column))
                     .map(column -> sides(entry)
-                            .map(row -> Wording.value(row.path(column)))
+                            .map(side -> isHidden(entry, side, column)
+                                    ? HIDDEN
+                                    : Wording.value(entry.path(side).path(column)))
                             .collect(joining(" -> ", column + " ", "")))
                     .collect(joining(", "));
             lines.add(Stream.concat(
@@ -87,10 +92,18 @@ final class HistoryReport {
                 WHO.forEach(field -> line.add(Answer.value(entry.path(field))));
                 List.of(Wording.row(entry), kind(entry), column).forEach(text -> line.add(new Value.Text(text)));
                 List.of("before", "after")
-                        .forEach(side -> line.add(Answer.value(entry.path(side).path(column))));
+                        .forEach(side -> line.add(
+                                isHidden(entry, side, column)
+                                        ? new Value.Text(HIDDEN)
+                                        : Answer.value(entry.path(side).path(column))));
                 sheet.row(line);
             }
         }
+    }
+
+    /** What a key had before a row moved to it was another row's. */
+    private static JsonNode ofOneRow(JsonNode entry) {
+        return entry.has("moved_from") ? entry.<ObjectNode>deepCopy().putNull("before") : entry;
     }
 
     private static List<String> headings(String... more) {
@@ -104,14 +117,18 @@ final class HistoryReport {
         return entry.path("before").isNull() ? "insert" : entry.path("after").isNull() ? "delete" : "update";
     }
 
-    private static Stream<JsonNode> sides(JsonNode entry) {
-        return Stream.of(entry.path("before"), entry.path("after")).filter(JsonNode::isObject);
+    private static Stream<String> sides(JsonNode entry) {
+        return Stream.of("before", "after").filter(entry::hasNonNull);
+    }
+
+    private static boolean isHidden(JsonNode entry, String side, String column) {
+        return entry.path("hidden_" + side).valueStream().map(JsonNode::asText).anyMatch(column::equals);
     }
 
     private static Stream<String> changedColumns(JsonNode entry) {
         return sides(entry)
                 .limit(1)
-                .flatMap(JsonNode::propertyStream)
+                .flatMap(side -> entry.path(side).propertyStream())
                 .map(Map.Entry::getKey)
                 .filter(column -> !entry.path("before")
                         .path(column)

@@ -1,9 +1,9 @@
 package org.crosswalk.tools.cli;
 
 import java.io.IOException;
-import org.crosswalk.host.client.ColumnsInForce;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.client.TablesInForce;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -24,9 +24,9 @@ final class PeerArguments {
         return network.client(name);
     }
 
-    /** With the columns that the peer runs. */
+    /** As the peer runs them. */
     RemoteTables tables() throws IOException {
-        return ColumnsInForce.of(tablesInFolder());
+        return TablesInForce.of(tablesInFolder());
     }
 
     RemoteTables tablesInFolder() throws IOException {

@@ -36,7 +36,7 @@ record SqlShell(Peer peer, ShellSession session, Runner runner) {
             out.println(HELP);
             for (String input = read(reader); !input.equals(".quit"); input = read(reader)) {
                 switch (input) {
-                    case ".tables" -> peer.tables().values().forEach(table -> out.println(describe(table)));
+                    case ".tables" -> listTables(out);
                     case String command when command.startsWith(".") -> out.println(HELP);
                     default -> runAll(input, out);
                 }
@@ -83,10 +83,22 @@ record SqlShell(Peer peer, ShellSession session, Runner runner) {
             }
         } catch (IOException | RuntimeException e) {
             session.fail();
-            out.println("Error: " + String.valueOf(e.getMessage()).replaceAll("\\p{Cc}", " "));
+            report(e, out);
         } finally {
             var _ = Thread.interrupted();
         }
+    }
+
+    private void listTables(PrintWriter out) {
+        try {
+            session.tables().peer().tables().values().forEach(table -> out.println(describe(table)));
+        } catch (IOException e) {
+            report(e, out);
+        }
+    }
+
+    private static void report(Exception failure, PrintWriter out) {
+        out.println("Error: " + String.valueOf(failure.getMessage()).replaceAll("\\p{Cc}", " "));
     }
 
     private static String describe(Table table) {

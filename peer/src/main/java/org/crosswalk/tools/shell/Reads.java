@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.host.sql.translate.HiddenCells;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Table;
@@ -101,6 +102,7 @@ final class Reads {
                 seen.keySet()
                         .removeIf(column ->
                                 !columns.contains(column) || row.table.key().contains(column));
+                seen.values().removeIf(HiddenCells.MARK::equals);
                 expects.add(new Edit.Expect(row.table, row.firstKey, seen));
             }
         }

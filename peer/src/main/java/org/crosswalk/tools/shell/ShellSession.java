@@ -1,8 +1,8 @@
 package org.crosswalk.tools.shell;
 
 import java.io.IOException;
-import org.crosswalk.host.client.ColumnsInForce;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.client.TablesInForce;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.StatementException;
 import org.crosswalk.host.sql.syntax.Syntax;
@@ -77,11 +77,15 @@ public final class ShellSession {
     }
 
     /** A person's shell may stay open while the definition changes. */
-    private Transaction begin() throws IOException {
+    public RemoteTables tables() throws IOException {
         if (inForce == null || isAttended) {
-            inForce = ColumnsInForce.of(remote);
+            inForce = TablesInForce.of(remote);
         }
-        return new Transaction(inForce, isAttended);
+        return inForce;
+    }
+
+    private Transaction begin() throws IOException {
+        return new Transaction(tables(), isAttended);
     }
 
     private Transaction end() {

@@ -17,6 +17,7 @@ import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.host.sql.syntax.StatementException;
 import org.crosswalk.host.sql.syntax.Syntax;
 import org.crosswalk.host.sql.translate.Computation;
+import org.crosswalk.host.sql.translate.HiddenCells;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Cast;
@@ -143,6 +144,10 @@ public final class Writes {
 
     private static void refuseUnknowable(Table table, Map<Integer, Value> cells) {
         cells.forEach((column, value) -> {
+            if (value.equals(HiddenCells.MARK)) {
+                throw HiddenCells.refusal(
+                        "what goes into " + table.columns().get(column).name());
+            }
             if (Computation.isDerived(value)) {
                 throw new StatementException(
                         "%s.%s would be computed from a placeholder, and stay unknown when that gets its value; leave such rows out with IS NOT PLACEHOLDER"
@@ -210,7 +215,7 @@ public final class Writes {
 
     private List<Answer> query(List<String> queries, ParseTree statement) throws IOException {
         try {
-            return remote.query(queries, pending.seenBy(statement));
+            return remote.queryForEdit(queries, pending.seenBy(statement));
         } catch (ApiException e) {
             if (e.status() == 413 && String.valueOf(e.getMessage()).contains("LIMIT and OFFSET")) {
                 throw Pending.tooMany();

@@ -27,6 +27,6 @@ class QueryLimitTest {
 
     private static Query withStatements(int count) throws IOException {
         String body = "{\"sql\": [" + String.join(",", Collections.nCopies(count, "\"SELECT 1\"")) + "]}";
-        return Query.read(body.getBytes(UTF_8), PEER);
+        return Query.read(body.getBytes(UTF_8), PEER, null);
     }
 }

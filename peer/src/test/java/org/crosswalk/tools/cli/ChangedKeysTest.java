@@ -2,9 +2,9 @@ package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts and history of rows whose origin changes their keys. */
 class ChangedKeysTest extends WithOwnNetwork {
@@ -24,13 +24,36 @@ class ChangedKeysTest extends WithOwnNetwork {
     }
 
     @Test
-    @ExpectedToFail("only an insert is followed to an earlier key, and a swap is listed as two updates")
     void historyFollowsRowsThatSwapTheirKeys() {
         String entered = registry.commit("north", "INSERT INTO exam VALUES (1, 7)");
         registry.commit("north", "INSERT INTO exam VALUES (2, 8)");
         registry.commit("north", """
                 BEGIN; UPDATE exam SET id = 3 WHERE id = 1; UPDATE exam SET id = 1 WHERE id = 2; UPDATE exam SET id = 2 WHERE id = 3; COMMIT""");
 
-        assertThat(registry.ok("history", "north", "exam", "id=2")).contains(entered);
+        registry.commit("north", "UPDATE exam SET grade = 9 WHERE id = 2");
+
+        for (String peer : List.of("north", "south")) {
+            assertThat(registry.ok("history", peer, "exam", "id=2"))
+                    .containsSubsequence(entered, "new key grade 7", "update grade 7 -> 9")
+                    .doesNotContain("8 -> 7");
+        }
+    }
+
+    @Test
+    void historyFollowsARowToAKeyThatAnotherHasJustLeft() {
+        String entered = registry.commit("north", "INSERT INTO exam VALUES (1, 7)");
+        String other = registry.commit("north", "INSERT INTO exam VALUES (2, 8)");
+        registry.commit(
+                "north", "BEGIN; UPDATE exam SET id = 3 WHERE id = 2; UPDATE exam SET id = 2 WHERE id = 1; COMMIT");
+        registry.commit("north", "UPDATE exam SET id = 4 WHERE id = 2");
+
+        for (String peer : List.of("north", "south")) {
+            assertThat(registry.ok("history", peer, "exam", "id=4"))
+                    .contains(entered)
+                    .doesNotContain(other);
+            assertThat(registry.ok("history", peer, "exam", "id=3"))
+                    .contains(other)
+                    .doesNotContain(entered);
+        }
     }
 }

@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import org.crosswalk.host.client.Addresses;
 import org.crosswalk.host.definition.NetworkReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The command line, in a copy of the network's folder that has a clerk's token in place of the peer's. */
 class ClerksCommandsTest extends WithClerks {
@@ -45,6 +48,63 @@ class ClerksCommandsTest extends WithClerks {
                 "BEGIN; SELECT * FROM student; UPDATE student SET name = name || '1'; UPDATE student SET name = name || '2'; COMMIT");
         assertThat(registry.rows("north", "SELECT name, faculty FROM student ORDER BY id"))
                 .containsExactly("Ada12,Law", "Bo12,Law", "secret Cy,Art");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE exam SET grade = grade + length(remark) * 0",
+                "UPDATE exam SET grade = CASE WHEN remark IS NULL THEN 0 ELSE grade END",
+                "UPDATE exam SET grade = (SELECT count(remark) FROM exam)",
+                "UPDATE exam SET grade = length(coalesce(remark, ''))",
+                "BEGIN; UPDATE exam SET grade = 1; UPDATE exam SET grade = length(remark); COMMIT",
+                "INSERT INTO exam SELECT 3, 'L101', remark, grade FROM exam WHERE course = 'A1'",
+                "BEGIN; INSERT INTO exam SELECT * FROM exam; ROLLBACK"
+            })
+    void nothingIsMadeOfACellThatIsHiddenFromHer(String sql) throws Exception {
+        assertThat(run(1, "sql", deskWithSomeRemarks(), "north", sql))
+                .containsPattern("may not read .*remark")
+                .doesNotContain("secret");
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY grade"))
+                .containsExactly("5", "6", "7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "remark IS NULL|5 7 1",
+                "remark IS NOT NULL|5 9 6",
+                "NOT (remark = 'x' OR grade = 0)|5 9 6",
+                "coalesce(remark, '') = ''|5 7 1",
+                "lower(course) <> 'a1'|5 9 1"
+            })
+    void aConditionOnAHiddenCellLeavesItsRowAlone(String condition, String grades) throws Exception {
+        run(
+                0,
+                "sql",
+                deskWithSomeRemarks(),
+                "north",
+                "BEGIN; UPDATE exam SET grade = grade; UPDATE exam SET grade = length(coalesce(remark, '')) + 1 WHERE "
+                        + condition + "; COMMIT");
+
+        assertThat(registry.rows("north", "SELECT grade FROM exam ORDER BY student, course"))
+                .containsExactly(grades.split(" ", -1));
+    }
+
+    @Test
+    void herHistoryTellsAHiddenCellFromANull() throws Exception {
+        assertThat(run(0, "history", deskWithSomeRemarks(), "north", "exam"))
+                .contains("remark (hidden), grade 5", "remark NULL, grade 6");
+    }
+
+    @Test
+    void anOutdatedFolderNeedNotKnowHerHiddenColumns() throws Exception {
+        Path desk = desk(GRADES);
+        Path schema = desk.resolve("peers/north/schema.sql");
+        Files.writeString(schema, Files.readString(schema).replaceFirst("remark ", "dropped_since TEXT, remark "));
+
+        regradeAll(desk);
     }
 
     @Test
@@ -93,11 +153,15 @@ class ClerksCommandsTest extends WithClerks {
                 .containsExactly("5", "9", "9");
     }
 
-    private Path desk(String right) throws Exception {
+    private Path desk(String... rights) throws Exception {
         Path desk = scratch.resolve("desk");
         Site.system("cp", "-r", registry.folder, desk);
         Files.writeString(
-                desk.resolve("secrets/north/token"), clerk("ada", right).token());
+                desk.resolve("secrets/north/token"), clerk("ada", rights).token());
         return desk;
+    }
+
+    private Path deskWithSomeRemarks() throws Exception {
+        return desk("write exam(grade)", "write exam where course = 'L101'");
     }
 }

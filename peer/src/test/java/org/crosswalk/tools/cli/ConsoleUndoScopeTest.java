@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class ConsoleUndoScopeTest extends WithOwnNetwork {
     private static final String SCHEMA = """
             CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER);
+            CREATE TABLE thesis (id INTEGER PRIMARY KEY, grade INTEGER, remark TEXT);
             CREATE TABLE appeal (id INTEGER PRIMARY KEY, exam INTEGER REFERENCES exam ON DELETE CASCADE);
             CREATE TABLE script (id INTEGER PRIMARY KEY, exam INTEGER REFERENCES exam ON DELETE SET NULL);""";
 
@@ -101,5 +102,16 @@ class ConsoleUndoScopeTest extends WithOwnNetwork {
 
         browser.awaitText(".note", "None found");
         assertThat(registry.ok("arrived", entered)).doesNotContain("lost");
+    }
+
+    @Test
+    void aClearedCellComesBackOnlyAfterAQuestion() {
+        registry.commit(
+                "north", "INSERT INTO thesis VALUES (1, 4, 'late'); UPDATE thesis SET grade = 9, remark = NULL");
+        browser.openWhy("thesis", "{'id':1}");
+        browser.click("Undo");
+
+        assertThat(browser.awaitQuestion().getText()).contains("grade", "remark");
+        browser.awaitQuestion().dismiss();
     }
 }

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands, in a folder whose schema is not the one that the peer runs. */
 class OutdatedFolderTest extends WithOwnNetwork {
@@ -14,7 +13,8 @@ class OutdatedFolderTest extends WithOwnNetwork {
     void enter() throws Exception {
         campus(
                 "north",
-                "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2) DEFAULT 1.25, room VARCHAR(9));");
+                "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2) DEFAULT 1.25, room VARCHAR(9) UNIQUE, CHECK (grade > student OR room IS NULL),"
+                        + " CHECK (room <> 'A  B'), CHECK (student < 3 -- or a visitor\n OR grade > 0));");
         start();
         registry.commit("north", "INSERT INTO exam VALUES (1, 7.25, NULL), (2, 5, NULL)");
     }
@@ -39,13 +39,29 @@ class OutdatedFolderTest extends WithOwnNetwork {
     }
 
     @Test
-    @ExpectedToFail("the names of tables and columns, and their rules, are still the folder's")
     void aColumnThatTheFolderLacksCanBeWritten() throws Exception {
         Files.writeString(
                 registry.folder.resolve("peers/north/schema.sql"),
                 "CREATE TABLE exam (student INTEGER PRIMARY KEY, grade DECIMAL(4,2));");
 
-        registry.ok("sql", "north", "UPDATE exam SET room = 'Aula'");
+        registry.ok(
+                "sql", "north", "BEGIN; UPDATE exam SET room = 'A'; UPDATE exam SET room = room || student; COMMIT");
+
+        assertThat(registry.rows("north", "SELECT room FROM exam ORDER BY 1")).containsExactly("A1", "A2");
+    }
+
+    @Test
+    void namesAndRulesAreThePeers() throws Exception {
+        Files.writeString(
+                registry.folder.resolve("peers/north/schema.sql"),
+                "CREATE TABLE test (student INTEGER PRIMARY KEY, mark INTEGER CHECK (mark < 6));");
+
+        assertThat(registry.failure("import", "north", "exam", sheet("student,grade,room", "7,6,Aula"), "--dry-run"))
+                .contains("line 2", "grade > student");
+        registry.ok("import", "north", "exam", sheet("student,grade,room", "7,8,Aula", "5,6,A B"));
+        registry.ok("import", "north", "exam", sheet("room,grade", "Aula,9"), "--upsert");
+
+        assertThat(registry.ok("export", "north", "exam")).contains("7,9.00,Aula");
     }
 
     @Test

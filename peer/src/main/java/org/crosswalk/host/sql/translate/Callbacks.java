@@ -19,7 +19,7 @@ public final class Callbacks {
 
     private static final int INSTRUCTIONS_BETWEEN_CHECKS = 2000;
 
-    private static final Program NO_PROGRAM = new Program(0, () -> {});
+    private static final Program NO_PROGRAM = new Program(0, HiddenCells.AS_NULL, () -> {});
 
     private Program program = NO_PROGRAM;
     private BooleanSupplier stop = () -> false;

@@ -35,7 +35,10 @@ record Conditions(Expressions expressions, boolean filtering) {
         Term condition = switch (expr) {
             case SqlParser.NotContext not -> not(exact().condition(not.expr()));
             case SqlParser.JunctionContext junction -> chain(junction);
-            default -> predicate((SqlParser.PredicateContext) expr);
+            default -> {
+                var predicate = (SqlParser.PredicateContext) expr;
+                yield expressions.program().hidden.tested(predicate, predicate(predicate), expressions);
+            }
         };
         return uses.expression(condition, mark);
     }

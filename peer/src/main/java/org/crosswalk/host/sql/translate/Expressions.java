@@ -46,8 +46,12 @@ record Expressions(Program program, Scope scope) {
         ScalarFunctions functions = new ScalarFunctions(program);
         return switch (operand) {
             case SqlParser.ReferenceContext name ->
-                scope.column(
-                        name.qualifier == null ? null : Syntax.unquoted(name.qualifier), Syntax.unquoted(name.column));
+                program.hidden.read(
+                        name,
+                        scope.column(
+                                name.qualifier == null ? null : Syntax.unquoted(name.qualifier),
+                                Syntax.unquoted(name.column)),
+                        program);
             case SqlParser.SignedContext signed ->
                 functions.binary(signed.op.getText(), Term.of(new Value.Int(0)), term(signed.operand()));
             case SqlParser.BinaryContext binary ->

@@ -33,14 +33,23 @@ record PermittedRows(TableRights rights, Program program, boolean hasPending) {
         List<Right> all = rights.reading(rights.table().key().getFirst());
         List<String> cells = new ArrayList<>();
         for (int column : rights.readable()) {
-            List<Right> reading = rights.reading(column);
-            String cell = reading.equals(all) || isAlways(reading)
-                    ? Layout.column(column)
-                    : "CASE WHEN " + anyOf(reading) + " THEN " + Layout.column(column) + " END";
+            String cell = mayHide(rights, column)
+                    ? "CASE WHEN %s THEN %s ELSE %s END"
+                            .formatted(
+                                    anyOf(rights.reading(column)),
+                                    Layout.column(column),
+                                    Cells.literal(program.hidden.standIn()))
+                    : Layout.column(column);
             cells.add(cell + " AS " + Layout.column(cells.size()));
         }
         return "(SELECT " + String.join(", ", cells) + " FROM " + Layout.name(rights.table())
                 + (isAlways(all) ? "" : " WHERE " + anyOf(all) + (mayBeMerged ? "" : Subquery.KEPT_APART)) + ")";
+    }
+
+    /** Whether she may see a row and not this cell of it. */
+    static boolean mayHide(TableRights rights, int column) {
+        List<Right> reading = rights.reading(column);
+        return !reading.equals(rights.reading(rights.table().key().getFirst())) && !isAlways(reading);
     }
 
     private static boolean isAlways(List<Right> some) {

@@ -27,6 +27,8 @@ final class Program {
 
     final Merging merging;
 
+    final HiddenCells hidden;
+
     /** To be run before each computation, since one may take seconds. */
     final Runnable checkpoint;
 
@@ -39,7 +41,8 @@ final class Program {
     private int buffers;
 
     /** Takes the number of words in the user's text, and a check that throws once the statement is to be given up. */
-    Program(int words, Runnable checkpoint) {
+    Program(int words, HiddenCells hidden, Runnable checkpoint) {
+        this.hidden = hidden;
         merging = new Merging(words);
         this.checkpoint = checkpoint;
     }

@@ -28,13 +28,22 @@ public final class TranslatedQuery {
 
     /** The same for a query that sees only what the rights allow, if there are any. It ends with whatever the checkpoint throws, while it is translated or run. */
     public TranslatedQuery(String text, Peer peer, @Nullable Rights rights, Runnable checkpoint) {
-        this(text, peer, rights, Set.of(), checkpoint);
+        this(text, peer, rights, Set.of(), false, checkpoint);
     }
 
-    /** The same on a connection that has pending rows of some tables. */
-    public TranslatedQuery(String text, Peer peer, @Nullable Rights rights, Set<String> overlaid, Runnable checkpoint) {
+    /** The same on a connection that has pending rows of some tables. If edits are made of its answer, it heeds {@link HiddenCells}. */
+    public TranslatedQuery(
+            String text,
+            Peer peer,
+            @Nullable Rights rights,
+            Set<String> overlaid,
+            boolean isForEdit,
+            Runnable checkpoint) {
         SqlParser.QueryContext syntax = Syntax.query(text);
-        program = new Program(syntax.stop.getTokenIndex() + 1, checkpoint);
+        program = new Program(
+                syntax.stop.getTokenIndex() + 1,
+                isForEdit && rights != null ? HiddenCells.of(rights) : HiddenCells.AS_NULL,
+                checkpoint);
         try {
             query = TranslationLimit.within(
                     checkpoint,

@@ -1,0 +1,98 @@
+package org.crosswalk.host.sql.translate;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+import org.crosswalk.host.sql.layout.Cells;
+import org.crosswalk.host.sql.syntax.SqlParser;
+import org.crosswalk.host.sql.syntax.Syntax;
+import org.crosswalk.model.rights.ForbiddenException;
+import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cells that a person may not read, in a query from which edits are made. Taken for NULL, they would erase what is computed from them.
+ * So a test of one in a WHERE or an ON is neither true nor false, a star gives {@link #MARK} for it, and any other use fails.
+ *
+ * @param columns the names of those that she may read in only some of her rows
+ */
+public record HiddenCells(Set<String> columns) {
+    public static final Value MARK = Computation.derived("hidden", new Value[0]);
+
+    static final HiddenCells AS_NULL = new HiddenCells(Set.of());
+
+    static HiddenCells of(Rights rights) {
+        return new HiddenCells(rights.tables().values().stream()
+                .flatMap(hers -> hers.readable().stream()
+                        .filter(column -> PermittedRows.mayHide(hers, column))
+                        .map(column -> hers.table().columns().get(column).name()))
+                .collect(Collectors.toSet()));
+    }
+
+    public static ForbiddenException refusal(String column) {
+        return new ForbiddenException(
+                "read " + column + " in every row that the statement uses; leave the others out with WHERE");
+    }
+
+    /** What a hidden cell holds in the rows that the query reads. */
+    Value standIn() {
+        return columns.isEmpty() ? Value.NULL : MARK;
+    }
+
+    Term read(SqlParser.ReferenceContext reference, Term cell, Program program) {
+        if (!mayBeHidden(reference) || filterOf(reference) != null) {
+            return cell;
+        }
+        String name = Syntax.unquoted(reference.column);
+        return program.call("readable " + name, cell.type(), List.of(cell), values -> {
+            if (values[0].equals(MARK)) {
+                throw refusal(name);
+            }
+            return values[0];
+        });
+    }
+
+    Term tested(SqlParser.PredicateContext predicate, Term test, Expressions expressions) {
+        if (columns.isEmpty()) {
+            return test;
+        }
+        String areReadable = Trees.findAllRuleNodes(predicate, SqlParser.RULE_operand).stream()
+                .flatMap(operand -> operand instanceof SqlParser.ReferenceContext reference
+                                && mayBeHidden(reference)
+                                && predicate.equals(filterOf(reference))
+                        ? Stream.of(expressions.term(reference).sql() + " IS NOT " + Cells.literal(MARK))
+                        : Stream.empty())
+                .distinct()
+                .collect(joining(" AND "));
+        return areReadable.isEmpty()
+                ? test
+                : Term.condition("CASE WHEN " + areReadable + " THEN " + test.sql() + " END", test.doubts());
+    }
+
+    private boolean mayBeHidden(SqlParser.ReferenceContext reference) {
+        return columns.contains(Syntax.unquoted(reference.column).toLowerCase(Locale.ROOT));
+    }
+
+    /** The outermost test round a reference, if that is in the WHERE or an ON of its own SELECT. */
+    private static SqlParser.@Nullable PredicateContext filterOf(SqlParser.ReferenceContext reference) {
+        SqlParser.PredicateContext outermost = null;
+        for (ParseTree part = reference; !(part instanceof SqlParser.QueryContext); part = part.getParent()) {
+            if (part instanceof SqlParser.PredicateContext predicate
+                    && (predicate.test() != null || !(predicate.operand() instanceof SqlParser.TupleContext))) {
+                outermost = predicate;
+            }
+            if (part.getParent() instanceof SqlParser.JoinContext
+                    || (part.getParent() instanceof SqlParser.SelectContext select && part.equals(select.where))) {
+                return outermost;
+            }
+        }
+        return null;
+    }
+}
