@@ -5,9 +5,12 @@ import static org.crosswalk.lab.editions.Story.copy;
 
 import com.google.common.collect.Streams;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Store;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.network.Table;
@@ -125,6 +128,25 @@ class KeptHistoryTest {
         story.host("south").wipe();
         assertThat(history(story.online("laptop").loseDisk("south"), "south", "exam"))
                 .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("format 10 had no index of the rows that an edition changed, and no migration makes it")
+    void whatAMappingBroughtUnderFormatTenIsFoundByTime() {
+        Story story = new Story(visits("north", "south"))
+                .put("north", "exam", "e1", "B")
+                .apply(copy("north", "south"), visits("north", "south"));
+        List<String> listed = history(story, "south", "exam");
+        story.host("south").kill();
+        List<Store.Write> withoutIndex = new ArrayList<>();
+        story.host("south").disk().forEach((key, _) -> {
+            if (key[0] == Space.EDITION_ROW.code) {
+                withoutIndex.add(new Store.Write(key, null));
+            }
+        });
+        story.host("south").disk().write(withoutIndex);
+
+        assertThat(history(story.start("south"), "south", "exam")).isEqualTo(listed);
     }
 
     @Test

@@ -117,6 +117,9 @@ class RandomReceiptsTest {
             require(!hadArrived || early.equals(rows()), "it had arrived, and then changed rows");
             requireNoWait(done.transaction());
             judgePlaces(done.transaction(), before);
+            if (edits.stream().anyMatch(edit -> isRetyping(peer, edit, before))) {
+                graders.clear();
+            }
             judgeLosses(done.transaction(), VisitingExams.isRegrade(edits), before);
         } else {
             require(
@@ -162,6 +165,15 @@ class RandomReceiptsTest {
                         "a replaced grade passes: " + loser + " at " + row.peer);
             }
         }
+    }
+
+    /** That takes a grade over from the transaction that had entered it, and changes no row. */
+    private static boolean isRetyping(String peer, Edit edit, Map<Address, List<Value>> before) {
+        return edit instanceof Edit.Update update
+                && before.get(new Address(peer, update.table(), update.key())) instanceof List<Value> row
+                && VisitingExams.isRegrade(List.of(edit))
+                && update.cells().entrySet().stream()
+                        .allMatch(cell -> row.get(cell.getKey()).equals(cell.getValue()));
     }
 
     private void requireNoWait(String transaction) throws Exception {

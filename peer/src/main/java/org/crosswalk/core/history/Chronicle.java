@@ -26,22 +26,24 @@ import org.jspecify.annotations.Nullable;
 /** Answers one question. Each element takes about one row's work, and may have no entry. The engine may take turns in between. */
 public final class Chronicle {
     private final HistorySources sources;
+    private final Dates dates;
     private final HistoryQuery question;
     private final Moves moves;
 
     /** The transaction of the client's cursor. */
     private final Tau first;
 
-    private Chronicle(HistorySources sources, HistoryQuery question) {
+    private Chronicle(HistorySources sources, Dates dates, HistoryQuery question) {
         this.sources = sources;
+        this.dates = dates;
         this.question = question;
         moves = new Moves(sources);
         first = question.after() == null ? Tau.NONE : Tau.parse(question.after().split("\\.", 2)[0]);
     }
 
     /** Oldest first. Throws {@link IllegalArgumentException} for a cursor that no entry can have had. */
-    public static Iterator<List<HistoryQuery.Entry>> of(HistorySources sources, HistoryQuery question) {
-        Chronicle chronicle = new Chronicle(sources, question);
+    public static Iterator<List<HistoryQuery.Entry>> of(HistorySources sources, Dates dates, HistoryQuery question) {
+        Chronicle chronicle = new Chronicle(sources, dates, question);
         Rel rel = question.table() == null
                 ? null
                 : sources.plan().rel(question.table().name());
@@ -115,7 +117,9 @@ public final class Chronicle {
                 return found;
             }
         }
-        return Tau.NEVER;
+        Tau ahead =
+                dates.firstDatedBefore(question.until(), Tau.max(from, stampAt(Tau.FIRST_NEW_CLOCK, question.since())));
+        return ahead.equals(Tau.NEVER) ? ahead : firstStored(ahead);
     }
 
     private static Tau stampAt(long era, Instant time) {
@@ -145,7 +149,7 @@ public final class Chronicle {
     }
 
     private boolean isAskedFor(Tau txn) {
-        Instant time = Instant.ofEpochMilli(txn.wallMs());
+        Instant time = dates.of(txn);
         return !time.isBefore(question.since())
                 && time.isBefore(question.until())
                 && (question.user() == null
@@ -161,7 +165,7 @@ public final class Chronicle {
         Table table = sources.plan().rels.get(difference.row().table()).table;
         return new HistoryQuery.Entry(
                 sources.plan().name(change.transaction()),
-                Instant.ofEpochMilli(change.at().wallMs()),
+                dates.of(change.at()),
                 signature(change.at()),
                 new Step.Change(table, difference.row().key(), read(change.before())),
                 new Step.Change(table, difference.row().key(), read(change.after())),

@@ -13,7 +13,7 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.value.Tau;
 
 /** Asks peers for their clocks. An edition that is stamped after them follows all that those peers have done, however wrong a clock is. */
-final class Clocks {
+public final class Clocks {
     private interface Question {
         long ask(PeerClient client) throws IOException;
     }
@@ -42,8 +42,8 @@ final class Clocks {
                 client -> clockOf(client.get("/v1/status").path("definition").asText()));
     }
 
-    /** Releases that had no editions name their definition otherwise. */
-    private static long clockOf(String definition) {
+    /** That of the edition which a status names. Releases that had no editions name their definition otherwise. */
+    public static long clockOf(String definition) {
         Matcher named = DEFINITION.matcher(definition);
         return named.matches() ? Long.parseLong(named.group(1)) : 0;
     }

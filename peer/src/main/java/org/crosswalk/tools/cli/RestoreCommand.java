@@ -31,12 +31,19 @@ final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         NativeLibraries.load();
-        Path own = Starter.dataOf(Backups.peerOf(file), data);
+        String peer = Backups.peerOf(file);
+        Path own = Starter.dataOf(peer, data);
         Backups.restore(file, own);
         spec.commandLine()
                 .getOut()
-                .println("Restored " + Backups.peerOf(file) + " into " + own
+                .println("Restored " + peer + " into " + own
                         + ". Once started, it gets what is newer from its neighbours.");
+        if (!own.toAbsolutePath().normalize().endsWith(peer)) {
+            spec.commandLine()
+                    .getOut()
+                    .println("That is a folder for 'crosswalk peer'. For 'up', move its contents into "
+                            + own.resolve(peer) + ".");
+        }
         return 0;
     }
 }

@@ -14,6 +14,8 @@ import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.Lifetime;
 import org.crosswalk.host.json.AttachmentReport;
+import org.crosswalk.host.process.Applied;
+import org.crosswalk.host.process.Clocks;
 import org.crosswalk.model.api.Status;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
@@ -49,13 +51,15 @@ final class StatusCommand implements Callable<Integer> {
                 .filter(peer ->
                         !isBundle || Credentials.of(network.folder, peer).exist())
                 .toList();
+        long edition =
+                new Applied(network.folder).inForce(() -> definition).since().clock();
         for (String peer : peers) {
             Status status = sweep.statuses().get(peer);
             String problem = sweep.problems().getOrDefault(peer, "");
             String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
             rows.add(
                     status != null
-                            ? row(status, problem, sweep, attachments.getOrDefault(peer, Optional.empty()))
+                            ? row(status, problem, sweep, edition, attachments.getOrDefault(peer, Optional.empty()))
                             : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());
@@ -101,7 +105,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static List<String> row(
-            Status status, String problem, StatusSurvey sweep, Optional<AttachmentReport> attachment) {
+            Status status, String problem, StatusSurvey sweep, long edition, Optional<AttachmentReport> attachment) {
         List<String> down = status.links().stream()
                 .filter(link -> !link.connected())
                 .map(Status.Link::peer)
@@ -111,6 +115,9 @@ final class StatusCommand implements Callable<Integer> {
             notes.add(problem);
         }
         attachment.ifPresent(report -> notes.add(report.inWords()));
+        if (Clocks.clockOf(status.definition()) < edition) {
+            notes.add("runs an older definition than this folder has applied");
+        }
         if (status.changing()) {
             notes.add("following a change");
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
@@ -41,6 +42,7 @@ public final class Import {
     private long passedRows;
     private boolean stopped;
     private boolean inDoubt;
+    private boolean isOutOfOrder;
 
     /** The first line of the batch that adds a row each time that it is sent, and so tells whether it was. Zero if none does. */
     private long witness;
@@ -63,9 +65,19 @@ public final class Import {
         KeyCheck.run(remote, sheet);
         int batchRows =
                 Objects.requireNonNullElse(plan.batchRows(), sheet.rows() <= WHOLE_ROWS ? WHOLE_ROWS : PIECE_ROWS);
-        if (!plan.upsert() && sheet.rows() > RemoteTables.MAX_EDITS && !sheet.references.isEmpty()) {
-            checkBatches(sheet, batchRows);
+        boolean isTooFar = refersTooFar(sheet, batchRows);
+        if (isTooFar && canPutParentsFirst(sheet)) {
+            commitParentsFirst(sheet, batchRows);
+        } else if (isTooFar && !plan.upsert()) {
+            throw new SheetException(
+                    "its rows refer to later ones so that a transaction would need over " + RemoteTables.MAX_EDITS
+                            + " of them; put rows above those that refer to them, or first import the file with --ignore for that column, and then again with --upsert");
+        } else {
+            commitInOrder(sheet, batchRows);
         }
+    }
+
+    private void commitInOrder(CheckedSheet sheet, int batchRows) throws IOException {
         sheet.forEach((line, cells) -> {
             passedRows++;
             batch.put(line, cells);
@@ -83,31 +95,51 @@ public final class Import {
                 progress.show("Importing", passedRows, sheet.rows());
             }
         });
-        if (!batch.isEmpty()) {
-            commit(sheet, false);
-        }
+        commitRest(sheet);
     }
 
-    /** Refuses a sheet in which references to later lines would make a batch too large. */
-    private void checkBatches(CheckedSheet sheet, int batchRows) throws IOException {
+    /** Whether references to later lines would make a batch too large. */
+    private static boolean refersTooFar(CheckedSheet sheet, int batchRows) throws IOException {
+        if (sheet.rows() <= RemoteTables.MAX_EDITS || sheet.references.isEmpty()) {
+            return false;
+        }
         List<Long> lines = new ArrayList<>();
         sheet.forEach((line, _) -> lines.add(line));
-        long child = 0;
         long parent = 0;
         int rows = 0;
-        for (long line : lines) {
-            if (sheet.references.lastNeededBy(line) > parent) {
-                child = line;
-                parent = sheet.references.lastNeededBy(line);
+        for (int i = 0; i < lines.size() && rows < RemoteTables.MAX_EDITS; i++) {
+            parent = Math.max(parent, sheet.references.lastNeededBy(lines.get(i)));
+            rows = rows + 1 >= batchRows && lines.get(i) >= parent ? 0 : rows + 1;
+        }
+        return rows == RemoteTables.MAX_EDITS;
+    }
+
+    /** No line tells how far such an import has come. It is resumed by an upsert, so each row needs its key. */
+    private static boolean canPutParentsFirst(CheckedSheet sheet) throws IOException {
+        AtomicBoolean lacksKey = new AtomicBoolean();
+        sheet.forEach(
+                (_, cells) -> lacksKey.compareAndSet(false, sheet.key(cells).contains(Value.NULL)));
+        return !lacksKey.get() && ParentsFirst.forEach(sheet, (_, _) -> {}).size() <= RemoteTables.MAX_EDITS;
+    }
+
+    private void commitParentsFirst(CheckedSheet sheet, int batchRows) throws IOException {
+        isOutOfOrder = true;
+        Map<Long, Map<Integer, Value>> circles = ParentsFirst.forEach(sheet, (line, cells) -> {
+            passedRows++;
+            batch.put(line, cells);
+            if (batch.size() == batchRows) {
+                commit(sheet, false);
+                progress.show("Importing", passedRows, sheet.rows());
             }
-            rows = rows + 1 >= batchRows && line >= parent ? 0 : rows + 1;
-            if (rows == RemoteTables.MAX_EDITS) {
-                throw new SheetException(
-                        child,
-                        "it refers to line " + parent + ", which makes a transaction of over " + rows
-                                + " rows; put rows above those that refer to them, or first import the file"
-                                + " with --ignore for that column, and then again with --upsert");
-            }
+        });
+        commitRest(sheet);
+        batch.putAll(circles);
+        commitRest(sheet);
+    }
+
+    private void commitRest(CheckedSheet sheet) throws IOException {
+        if (!batch.isEmpty()) {
+            commit(sheet, false);
         }
     }
 
@@ -127,13 +159,17 @@ public final class Import {
         String ids = transactions.size() == 1
                 ? transactions.getFirst()
                 : transactions.size() + " transactions, " + transactions.getFirst() + " to " + transactions.getLast();
-        return "Committed " + committedRows + (committedRows == 1 ? " row (" : " rows (") + lines(firstLine, lastLine)
-                + ") as " + ids + ".";
+        return "Committed " + committedRows + (committedRows == 1 ? " row (" : " rows (")
+                + (isOutOfOrder ? "parents first" : lines(firstLine, lastLine)) + ") as " + ids + ".";
     }
 
     /** Waits for the answer to a batch that is under way, lets no other start, and says how to go on. */
     public synchronized String stop() {
         stopped = true;
+        if (isOutOfOrder && (inDoubt || !transactions.isEmpty())) {
+            return committed() + " To go on, import the whole file again"
+                    + (plan.upsert() ? "." : " with --upsert --erase-empty.");
+        }
         if (inDoubt) {
             String again = "--from-line " + batch.firstKey() + ".";
             return witness == 0

@@ -10,7 +10,7 @@ import org.crosswalk.model.value.Value;
 
 /** The rows of a sheet that refer to a later row of it, and so cannot be committed before that. */
 final class InnerReferences {
-    private record Target(List<Integer> columns, String values) {}
+    record Target(List<Integer> columns, String values) {}
 
     private final Table table;
     private final List<Table.ForeignKey> keys;
@@ -26,18 +26,26 @@ final class InnerReferences {
 
     /** Takes each row, in the order of the sheet. */
     void add(long line, Map<Integer, Value> cells) {
-        for (Table.ForeignKey key : keys) {
-            List<Long> children = waiting.remove(target(key, key.parentColumns(), cells));
-            if (children != null) {
+        for (Target name : namesOf(cells)) {
+            if (waiting.remove(name) instanceof List<Long> children) {
                 children.forEach(child -> lastNeeded.put(child, line));
             }
         }
-        for (Table.ForeignKey key : keys) {
-            if (key.columns().stream().noneMatch(column -> value(column, cells) instanceof Value.Null)) {
-                waiting.computeIfAbsent(target(key, key.columns(), cells), _ -> new ArrayList<>(1))
-                        .add(line);
-            }
-        }
+        parentsOf(cells)
+                .forEach(parent ->
+                        waiting.computeIfAbsent(parent, _ -> new ArrayList<>(1)).add(line));
+    }
+
+    /** What other rows may refer to this one by. */
+    List<Target> namesOf(Map<Integer, Value> cells) {
+        return keys.stream().map(key -> target(key, key.parentColumns(), cells)).toList();
+    }
+
+    List<Target> parentsOf(Map<Integer, Value> cells) {
+        return keys.stream()
+                .filter(key -> key.columns().stream().noneMatch(column -> value(column, cells) instanceof Value.Null))
+                .map(key -> target(key, key.columns(), cells))
+                .toList();
     }
 
     boolean isEmpty() {

@@ -125,4 +125,18 @@ class ConsoleExplainsTest extends WithOwnNetwork {
                 .contains("grade = 12", "in this row is " + first)
                 .doesNotContain("grade = 11");
     }
+
+    @Test
+    void theOpenPageFollowsAHoldsReason() throws IOException {
+        String entered = registry.commit("north", "INSERT INTO exam VALUES (2, 11)");
+        browser.signIn(registry, "south");
+        browser.click("Holds");
+        browser.awaitMatch("td", "grade (= )?11\\b");
+
+        registry.commit("north", "UPDATE exam SET grade = 12 WHERE id = 2");
+
+        browser.awaitMatch("tbody tr:first-child td", "grade (= )?12\\b");
+        browser.awaitText("tbody tr:nth-child(2) td", entered);
+        assertThat(browser.texts("td")).noneMatch(text -> text.matches(".*grade (= )?11\\b.*"));
+    }
 }

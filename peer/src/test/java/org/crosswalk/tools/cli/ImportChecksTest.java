@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
@@ -28,7 +29,6 @@ import org.crosswalk.tools.sheet.Progress;
 import org.crosswalk.tools.sheet.SheetOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ImportChecksTest extends WithRegistry {
@@ -112,19 +112,29 @@ class ImportChecksTest extends WithRegistry {
 
     @Test
     void referencesThatNoTransactionCanSpanAreRefusedFirst() throws IOException {
-        assertThat(registry.failure("import", "north", "unit", farReference()))
-                .contains("line 1501: it refers to line 102001", "Nothing was committed.");
+        assertThat(registry.failure(
+                        "import", "north", "unit", units(id -> id < 1500 ? "" : id == 102_000 ? 1500 : id + 1)))
+                .contains("over 100000", "Nothing was committed.");
     }
 
     @Test
-    @ExpectedToFail("a file whose references to later lines span over 100,000 rows is refused")
     void anExportOfAnySizeImportsWhateverItsRowsReferTo() throws IOException {
-        registry.ok("import", "north", "unit", farReference());
+        Map<Integer, Object> parents =
+                Map.of(3, 1500, 7, 7, 8, 101_000, 9, 8, 1500, 102_000, 2500, 999_999, 101_000, 8);
+        Path units = units(id -> parents.getOrDefault(id, ""));
+
+        assertThat(registry.failure("import", "north", "unit", units))
+                .contains("line 2501", "Committed 2000 rows", "--upsert --erase-empty");
+        registry.ok("sql", "north", "INSERT INTO unit VALUES (999999, NULL)");
+        registry.ok("import", "north", "unit", units, "--upsert", "--erase-empty");
+
+        assertThat(registry.rows("north", "SELECT count(*), count(parent) FROM unit"))
+                .containsExactly("102001,7");
     }
 
-    private Path farReference() throws IOException {
+    private Path units(IntFunction<Object> parents) throws IOException {
         return sheet(IntStream.rangeClosed(0, 102_000)
-                .mapToObj(id -> id == 0 ? "id,parent" : id + (id == 1500 ? ",102000" : ","))
+                .mapToObj(id -> id == 0 ? "id,parent" : id + "," + parents.apply(id))
                 .toArray(String[]::new));
     }
 
