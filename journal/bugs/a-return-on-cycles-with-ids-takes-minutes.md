@@ -6,6 +6,6 @@
 
 **Cause.** It is processor time, and no wait. In virtual time the first case sends 18,558 changes, against 10,267 without an outage, and the second ends after 1.3 s. Each late edit of a parent runs all its children's speakers again, through all that has happened since. Those of deleted exams took half of the time in the first case, and 85% of all runs towards other peers said nothing new in the second.
 
-**Fix.** None. Letting an exam repeat its course's code from one fixed support, and not from the latest exam, saved 9% of the changes, and was not kept.
+**Fix.** In part. Since [a name is read like a key](a-repeated-name-sends-a-course-round-its-ring.md), the first case sends less than twice what it does without an outage. Letting an exam repeat its course's code from one fixed support, and not from the latest exam, saved 9% of the changes, and was not kept.
 
-**Test.** `OpenWaitsTest` and `FlatCaseTest` are expected to fail.
+**Test.** `OpenWaitsTest` has the first case. `FlatCaseTest` is expected to fail.

@@ -77,7 +77,6 @@ class OpenWaitsTest {
     }
 
     @Test
-    @ExpectedToFail("each late transaction rewrites the later ones round the cycles")
     void aShortOutageCostsTwoDiamondsThatInventIdsLittle() {
         assertThat(changesSent(List.of("c", "b", "g"))).isLessThan(2 * changesSent(List.of()));
     }
