@@ -6,6 +6,6 @@
 
 **Cause.** Its old stamps got another origin's number, since the first edition lacks it.
 
-**Fix.** They get its own. **Still open:** its old corrections of others' rows find no row, since its mappings count as new.
+**Fix.** They get its own. Its old corrections had found no row, since its mappings count as new. Such a one now goes to the older row that an edition first brings under its key (`KeyedEdit.addressedTo`).
 
-**Test.** Two in `ConversionTest`, of which one is expected to fail.
+**Test.** Two in `ConversionTest`.
