@@ -116,6 +116,12 @@ final class Story implements Observer {
         return this;
     }
 
+    /** The next edition is made in a copy of the folder that ends with this one. */
+    Story inOldFolder(Network copy) {
+        network = copy;
+        return this;
+    }
+
     /** As if {@code apply} had heard of a clock that is so far ahead. */
     Story stampAhead(long ms) {
         stampsAheadMs = ms;

@@ -8,6 +8,7 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.program.Findings;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
 
 /** Begins and ends connections, and finds out at each hello whether either end has lost its disk. */
@@ -15,6 +16,7 @@ final class Greetings {
     private final int self;
     private final long firstDefinition;
     private final Tau ownEdition;
+    private final Network network;
     private final Batch batch;
     private final Meta meta;
     private final Pages pages;
@@ -33,6 +35,7 @@ final class Greetings {
             Outboxes outboxes,
             Delivery.Taker taker) {
         self = plan.self;
+        network = plan.network;
         firstDefinition = plan.atlas.numbers.firstFingerprint();
         ownEdition = Findings.of(plan.network).lastEditionFor(plan.peers.get(self));
         this.batch = batch;
@@ -71,7 +74,7 @@ final class Greetings {
                 firstDefinition,
                 link.edition,
                 ownEdition,
-                link.heardOwnEdition,
+                link.isOfAnotherLine ? Tau.NEVER : link.heardOwnEdition,
                 meta.life,
                 meta.run,
                 meta.version(),
@@ -87,6 +90,10 @@ final class Greetings {
 
     void take(Link link, Hello hello, long nowMs) {
         if (!agreeOnEditions(link, hello)) {
+            if (link.isGreeted) {
+                forget(link, nowMs);
+                deposits.disconnected(link);
+            }
             return;
         }
         meta.clock = Math.max(meta.clock, hello.clock());
@@ -140,7 +147,11 @@ final class Greetings {
 
     /** Notes the neighbour's editions, and returns whether the two may talk. */
     private boolean agreeOnEditions(Link link, Hello hello) {
-        boolean isUnknown = hello.firstDefinition() != firstDefinition
+        boolean isOfAnotherLine = isOfAnotherLine(hello.ownEdition());
+        link.owesHello |= isOfAnotherLine != link.isOfAnotherLine;
+        link.isOfAnotherLine = isOfAnotherLine;
+        boolean isUnknown = isOfAnotherLine
+                || hello.firstDefinition() != firstDefinition
                 || hello.yourEdition().isAfter(ownEdition);
         Tau edition = isUnknown ? Tau.NEVER : hello.edition();
         link.isChanged |= !edition.equals(link.heardEdition);
@@ -152,6 +163,16 @@ final class Greetings {
         link.isChanged |= hello.ownEdition().isAfter(link.heardOwnEdition);
         link.heardOwnEdition = hello.ownEdition();
         return true;
+    }
+
+    /** Two copies of the network's folder have each made an edition, and may have given one number to two peers or tables. The one with the later edition sees that. */
+    private boolean isOfAnotherLine(Tau edition) {
+        return edition.isBefore(network.since())
+                && network.editions().reversed().stream()
+                        .map(Network::since)
+                        .filter(edition::isAtLeast)
+                        .limit(1)
+                        .noneMatch(edition::equals);
     }
 
     /** An upgrade has done without a laptop that had made its repair already, with another copy of this disk. It may have read this life's hello first. */

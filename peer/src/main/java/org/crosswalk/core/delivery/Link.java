@@ -126,6 +126,9 @@ public final class Link implements Neighbour {
     /** Its last hello came from a folder that lacks an edition which it has had. */
     boolean isOutdated;
 
+    /** Its last hello named an edition that this peer's later one does not follow. */
+    boolean isOfAnotherLine;
+
     /** Its link thread has said so since the last turn. */
     boolean isHeardBusy;
 
