@@ -53,15 +53,15 @@ class TwoHistoriesTest {
     }
 
     @Test
-    void aRegradeIsListedIfTheOtherHistoryHasRenumberedOrDeletedItsRow() {
+    void aRegradeFollowsOrIsListedIfTheOtherHistoryHasRenumberedOrDeletedItsRow() {
         commit(insert(1, 5), insert(2, 5), insert(3, 5), insert(4, 5), insert(5, 5), update(4, 1, 6), update(5, 1, 6));
         MemoryStore backup = net.backUp("north");
         commit(update(1, 0, 101), update(2, 1, 9), delete(3));
 
         editRestored(backup, update(1, 1, 9), update(3, 1, 9), update(2, 0, 102), update(4, 0, 104), delete(5));
 
-        assertThat(exams("north")).containsExactly("101 5", "102 5", "104 6");
-        assertThat(net.host("north").engine().status().orphans().count()).isEqualTo(3);
+        assertThat(exams("north")).containsExactly("101 9", "102 5", "104 6");
+        assertThat(net.host("north").engine().status().orphans().count()).isEqualTo(2);
     }
 
     @Test

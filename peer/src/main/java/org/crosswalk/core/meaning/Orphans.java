@@ -41,8 +41,17 @@ final class Orphans {
         return Stream.concat(
                         corrections,
                         MissedUpdates.in(state, rel, world, ghost -> heir(rel, new Image.Piece(key, ghost)) != null)
-                                .stream())
+                                .stream()
+                                .filter(mark -> !showsUnderAnotherKey(rel, mark)))
                 .toList();
+    }
+
+    private boolean showsUnderAnotherKey(Rel rel, Mark update) {
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(update.birth()))).stream()
+                .anyMatch(key -> tables.row(rel, key) instanceof Image row
+                        && row.cells().get(update.column()).stream()
+                                .anyMatch(
+                                        cell -> cell.age().equals(update.cell().age())));
     }
 
     boolean goesOnElsewhere(Rel rel, Life ghost) {

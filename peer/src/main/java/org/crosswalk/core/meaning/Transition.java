@@ -186,8 +186,10 @@ final class Transition {
         }
         if (body.is(Claim.OWN_ROW_ALONE) && life.isLive() && !life.isOnlyOwn() && life.births.has(body.birth())) {
             // Like an accepted delete, it ends what was entered here and hides nothing.
-            next.erasures =
-                    plusOnce(next.erasures, new Erasure(body.birth(), column, next.txn.previous(), next.txn, false));
+            for (Tau birth : TwoHistories.withItsRepetitions(next.txn, body.birth(), life, rel)) {
+                next.erasures =
+                        plusOnce(next.erasures, new Erasure(birth, column, next.txn.previous(), next.txn, false));
+            }
             return;
         }
         if (isOwn || rel.trust.acceptsDeletesOf(next.txn)) {

@@ -19,8 +19,19 @@ final class TwoHistories {
         if (!delete.isOfRestoredPeer() || named.equals(life.birth) || !isOwn(named, life)) {
             return life.births;
         }
-        return life.births.only(birth -> !isOwn(birth, life)
-                || IntStream.range(0, rel.width).allMatch(column -> isRepeated(birth, named, column, life)));
+        List<Tau> own = withItsRepetitions(delete, named, life, rel);
+        return life.births.only(birth -> !isOwn(birth, life) || own.contains(birth));
+    }
+
+    /** A deleted own row, and those of the lost disk that it only repeats. */
+    static List<Tau> withItsRepetitions(Tau delete, Tau named, Life life, Rel rel) {
+        return life.births.stream()
+                .filter(birth -> birth.equals(named)
+                        || (delete.isOfRestoredPeer()
+                                && isOwn(birth, life)
+                                && IntStream.range(0, rel.width)
+                                        .allMatch(column -> isRepeated(birth, named, column, life))))
+                .toList();
     }
 
     private static boolean isRepeated(Tau unseen, Tau seen, int column, Life life) {

@@ -74,7 +74,10 @@ public final class SetAside {
             last[0] = new Decoder(entry).tau().isSome() ? Decoder.ofKey(key).tau() : last[0];
             return true;
         });
-        for (Tau lost = last[0]; !own.equals(lost); ) { if (lost.isNone()) { return new TreeSet<>(); } else if (own.isAfter(lost)) {
+        for (Tau lost = last[0]; !own.equals(lost); ) {
+            if (lost.isNone()) {
+                return new TreeSet<>();
+            } else if (own.isAfter(lost)) {
                 stamps.add(own);
                 own = predecessor(own, batch);
             } else {
