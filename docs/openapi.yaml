@@ -25,6 +25,7 @@ paths:
                 id: {type: [string, "null"], minLength: 1, maxLength: 1000}
                 reason: {type: [string, "null"], maxLength: 1000, description: "For the history, at this peer alone."}
                 keys_as_of: {type: integer, description: A step since which no row may have left or come to an expected key.}
+                after: {type: string, description: The id of a request that must have been committed.}
                 or_hold: {type: boolean, description: A race with another origin for a key is settled by a hold.}
                 more: {type: boolean, description: Other peers show nothing from a true on until a false has come.}
                 edits: {type: array, maxItems: 200000, description: Up to 100000 expects and as many other edits. At least one edit unless more is false., items: {$ref: "#/components/schemas/Edit"}}
@@ -384,6 +385,18 @@ paths:
         "200":
           description: It is noted.
           content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/attachment/transactions:
+    post:
+      operationId: commitInTurn
+      summary: Commit transactions in their order, up to the first that is refused
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, maxItems: 100, items: {type: object, description: "The body of a transaction, with an id."}}}}
+      responses:
+        "200":
+          description: Those before the first that was not committed.
+          content: {application/json: {schema: {type: object, required: [transactions], properties: {transactions: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/offline:
     put:

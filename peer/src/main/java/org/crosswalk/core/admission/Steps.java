@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
@@ -35,12 +36,16 @@ public final class Steps {
     /** The drafts of the kept steps that are in parts, by the steps' numbers. */
     private final TreeMap<Long, InParts> inParts = new TreeMap<>();
 
+    /** No later step has a row that leaves a key or comes to one. */
+    private long lastWithMoves;
+
     private record InParts(long draft, long changes) {}
 
     public Steps(Plan plan, Batch batch, Meta meta) {
         this.plan = plan;
         this.batch = batch;
         this.meta = meta;
+        lastWithMoves = meta.lastStep;
         codec = new StepCodec(plan);
         parts = new StepParts(codec, batch);
         batch.forEach(key(0), (_, record) -> {
@@ -68,6 +73,7 @@ public final class Steps {
             Encoder out = new Encoder(32 + 64 * changes.size());
             batch.put(key(++meta.lastStep), codec.write(changes, codec.writeNames(transactions, out)));
             fresh.add(step);
+            lastWithMoves = changes.stream().anyMatch(Steps::isMove) ? meta.lastStep : lastWithMoves;
         }
     }
 
@@ -103,19 +109,30 @@ public final class Steps {
         return Optional.of(steps);
     }
 
-    /** Whether a row may have left or come to one of these keys since a step. */
-    public boolean mayHaveMoved(List<Edit.Expect> expects, long since) {
+    /** Whether a row may have left or come to one of these keys since a step, but for one that a known transaction has brought to an empty key. */
+    public boolean mayHaveMoved(List<Edit.Expect> expects, long since, Predicate<String> isKnown) {
         if (since < meta.forgottenSteps || since > meta.lastStep || inParts.higherKey(since) != null) {
             return true;
         }
         Set<List<Object>> keys = new HashSet<>();
-        for (long at = since + 1; at <= meta.lastStep; at++) {
-            read(at).changes().stream()
-                    .filter(change -> change.left() != 0 || change.came() != 0)
-                    .forEach(change -> keys.add(List.of(change.table().name(), change.key())));
+        expects.forEach(expect -> keys.add(List.of(expect.table().name(), expect.key())));
+        for (long at = since + 1; at <= Math.min(lastWithMoves, meta.lastStep) && !keys.isEmpty(); at++) {
+            Step step = read(at);
+            for (Step.Change change : step.changes()) {
+                if (isMove(change)
+                        && keys.contains(List.of(change.table().name(), change.key()))
+                        && (change.left() != 0
+                                || step.transactions().size() != 1
+                                || !isKnown.test(step.transactions().getFirst()))) {
+                    return true;
+                }
+            }
         }
-        return expects.stream()
-                .anyMatch(expect -> keys.contains(List.of(expect.table().name(), expect.key())));
+        return false;
+    }
+
+    private static boolean isMove(Step.Change change) {
+        return change.left() != 0 || change.came() != 0;
     }
 
     private Step read(long number) {

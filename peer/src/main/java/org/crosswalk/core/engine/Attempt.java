@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
     private final Plan plan;
     private final Steps steps;
+    private final Commits commits;
     private final Refusals refusals;
     private final Visibility visibility;
     private final Tau stamp;
@@ -46,6 +47,7 @@ final class Attempt {
     Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
         plan = core.plan;
         steps = core.steps;
+        commits = core.commits;
         refusals = core.delivery.refusals;
         this.stamp = stamp;
         this.visibility = visibility;
@@ -66,7 +68,11 @@ final class Attempt {
         if (!(intake instanceof Intake.Accepted accepted)) {
             return ((Intake.Refused) intake).refusal();
         }
-        if (accepted.terms().keysAsOf() instanceof Long step && steps.mayHaveMoved(accepted.expects(), step)) {
+        if (accepted.terms().keysAsOf() instanceof Long step
+                && steps.mayHaveMoved(
+                        accepted.expects(),
+                        step,
+                        name -> commits.isOfAny(name, accepted.terms().after()))) {
             return new Outcome.Refused(
                     Outcome.Refused.ROWS_MOVED, "a row may have left or come to one of these keys since step " + step);
         }

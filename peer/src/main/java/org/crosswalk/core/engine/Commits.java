@@ -42,6 +42,13 @@ final class Commits {
         return Memo.read(id, in).answer(edits, core.plan.name(stamp), text, definitions());
     }
 
+    /** Whether one of the requests with these ids has made this transaction. */
+    boolean isOfAny(String transaction, List<String> ids) {
+        return ids.reversed().stream()
+                .anyMatch(id -> core.batch.get(Space.REQUEST.key().text(id)) instanceof byte[] record
+                        && core.plan.name(new Decoder(record).tau()).equals(transaction));
+    }
+
     /** Each that this peer has had. */
     private Stream<Peer> definitions() {
         String self = core.plan.peers.get(core.plan.self);

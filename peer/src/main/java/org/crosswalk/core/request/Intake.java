@@ -3,6 +3,7 @@ package org.crosswalk.core.request;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.function.Consumer;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
@@ -86,6 +87,11 @@ public sealed interface Intake {
 
     static Intake of(
             @Nullable String id, List<Edit> edits, VisibleRows rows, VisibleRows heirs, IdMaker ids, Batch batch) {
+        List<String> after = Edit.Terms.in(edits).after();
+        if (!after.isEmpty() && batch.get(Space.REQUEST.key().text(after.getLast())) == null) {
+            return new Refused(new Outcome.Refused(
+                    Outcome.Refused.OUT_OF_TURN, "the transaction that it follows has not been committed"));
+        }
         Outcome.Refused stale = Expectations.check(edits, rows, heirs);
         LocalDateTime now = !edits.isEmpty() && edits.getLast() instanceof Edit.Arrival(var time) ? time : null;
         return stale != null ? new Refused(stale) : new Accepted(id, edits, new IdFiller(ids, now, batch));

@@ -187,6 +187,9 @@ public record RemoteTables(
         if (terms.keysAsOf() instanceof Long step) {
             out.writeNumberField("keys_as_of", step);
         }
+        if (!terms.after().isEmpty()) {
+            out.writeStringField("after", terms.after().getLast());
+        }
         if (reason != null) {
             out.writeStringField("reason", reason);
         }

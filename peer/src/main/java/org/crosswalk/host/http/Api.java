@@ -61,9 +61,10 @@ public final class Api {
         AttachmentEndpoint attachment = new AttachmentEndpoint(keeper.data().path());
         InquiryEndpoints inquiry = new InquiryEndpoints(network, name, searches);
         HistoryEndpoint history = new HistoryEndpoint(peer, searches);
+        CommitEndpoint commits = new CommitEndpoint(peer, keeper);
         PeopleRoutes people = new PeopleRoutes(network, name, keyring);
         return List.of(
-                people.route("POST", "/v1/transactions", WRITE, state.whenReady(new CommitEndpoint(peer, keeper))),
+                people.route("POST", "/v1/transactions", WRITE, state.whenReady(commits)),
                 people.route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
                 people.route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(peer, keeper))),
                 people.route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
@@ -96,6 +97,7 @@ public final class Api {
                 new ApiRoute("GET", "/v1/backup", WRITE, state.whenReady(new BackupEndpoint(keeper))),
                 new ApiRoute("PUT", "/v1/attachment", WRITE, attachment),
                 new ApiRoute("DELETE", "/v1/attachment", WRITE, attachment),
+                new ApiRoute("POST", "/v1/attachment/transactions", WRITE, state.whenReady(commits::answerRun)),
                 new ApiRoute("PUT", "/v1/offline", WRITE, state::offline));
     }
 

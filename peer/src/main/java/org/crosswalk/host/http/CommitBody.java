@@ -33,6 +33,19 @@ record CommitBody(
     private static final String ID_SEPARATOR = "\u001f";
 
     static CommitBody read(byte[] body, Peer peer) throws IOException {
+        try (JsonParser in = Json.FACTORY.createParser(body)) {
+            in.nextToken();
+            CommitBody transaction = read(in, peer, List.of());
+            if (in.nextToken() != null) {
+                throw new MalformedException("there is more after the transaction's closing brace");
+            }
+            return transaction;
+        }
+    }
+
+    /** @param before the ids of those that come before it in one request */
+    static CommitBody read(JsonParser in, Peer peer, List<String> before) throws IOException {
+        List<String> after = before;
         String id = null;
         String reason = "";
         boolean orHold = false;
@@ -40,36 +53,33 @@ record CommitBody(
         Long keysAsOf = null;
         List<Edit> edits = new ArrayList<>();
         AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
-        try (JsonParser in = Json.FACTORY.createParser(body)) {
-            if (in.nextToken() != JsonToken.START_OBJECT) {
-                throw new MalformedException("the body must be a JSON object with 'edits'");
-            }
-            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
-                in.nextToken();
-                switch (field) {
-                    case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
-                    case "reason" -> reason = in.hasToken(JsonToken.VALUE_NULL) ? "" : EditReader.text(in, "reason");
-                    case "or_hold" -> orHold = EditReader.flag(in, field);
-                    case "more" -> more = EditReader.flag(in, field);
-                    case "keys_as_of" -> keysAsOf = in.getLongValue();
-                    case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
-                    default ->
-                        throw new MalformedException("unknown field '" + field
-                                + "'; the fields are 'id', 'reason', 'or_hold', 'more', 'keys_as_of' and 'edits'");
-                }
-            }
-            if (in.nextToken() != null) {
-                throw new MalformedException("there is more after the transaction's closing brace");
+        if (!in.hasToken(JsonToken.START_OBJECT)) {
+            throw new MalformedException("the body must be a JSON object with 'edits'");
+        }
+        for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+            in.nextToken();
+            switch (field) {
+                case "id" -> id = in.hasToken(JsonToken.VALUE_NULL) ? null : id(in);
+                case "reason" -> reason = in.hasToken(JsonToken.VALUE_NULL) ? "" : EditReader.text(in, "reason");
+                case "or_hold" -> orHold = EditReader.flag(in, field);
+                case "more" -> more = EditReader.flag(in, field);
+                case "keys_as_of" -> keysAsOf = in.getLongValue();
+                case "after" -> after = List.of(id(in));
+                case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
+                default ->
+                    throw new MalformedException("unknown field '" + field
+                            + "'; the fields are 'id', 'reason', 'or_hold', 'more', 'keys_as_of', 'after' and 'edits'");
             }
         }
+
         if (!Boolean.FALSE.equals(more) && edits.stream().allMatch(Edit.Expect.class::isInstance)) {
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }
         if (reason.codePointCount(0, reason.length()) > MAX_REASON_CHARS) {
             throw new MalformedException("'reason' may have up to " + MAX_REASON_CHARS + " characters");
         }
-        if (orHold || more != null || keysAsOf != null) {
-            edits.add(new Edit.Terms(orHold, more, keysAsOf));
+        if (orHold || more != null || keysAsOf != null || !after.isEmpty()) {
+            edits.add(new Edit.Terms(orHold, more, keysAsOf, after));
         }
         if (!reason.isBlank()) {
             edits.add(new Edit.Reason(reason));
@@ -81,7 +91,7 @@ record CommitBody(
     CommitBody by(Rights rights) {
         for (Edit edit : edits) {
             if (edit instanceof Edit.Terms || (edit instanceof Edit.Expect expect && expect.recognisedBy() != null)) {
-                throw new ForbiddenException("give 'or_hold', 'more', 'keys_as_of' or 'recognised_by'");
+                throw new ForbiddenException("give 'or_hold', 'more', 'keys_as_of', 'after' or 'recognised_by'");
             }
             if (edit instanceof Edit.Expect expect) {
                 rights.requireReadable(

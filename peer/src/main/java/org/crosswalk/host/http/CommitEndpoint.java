@@ -1,15 +1,20 @@
 package org.crosswalk.host.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.crosswalk.host.driver.Keeper;
+import org.crosswalk.host.json.Json;
+import org.crosswalk.host.json.MalformedException;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
@@ -19,10 +24,12 @@ import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
 import org.crosswalk.model.value.Value;
 
-/** {@code POST /v1/transactions}. */
+/** {@code POST /v1/transactions}, and {@code POST /v1/attachment/transactions}. */
 final class CommitEndpoint implements ApiRoute.Endpoint {
     /** Reading this much takes about a millisecond, which the event loop can spare. */
     private static final int SMALL_BYTES = 64 << 10;
+
+    private static final int MAX_IN_A_RUN = 100;
 
     private final Peer peer;
     private final Keeper keeper;
@@ -40,19 +47,75 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
                 : readers.run(() -> read(request)).thenCompose(transaction -> commit(transaction, request));
     }
 
+    /** Commits a list of transactions in its order, up to the first that is refused. They can share a sync. */
+    CompletableFuture<Reply> answerRun(Request request) {
+        return readers.run(() -> readRun(request.body())).thenCompose(run -> {
+            List<CompletableFuture<Outcome>> outcomes =
+                    run.stream().map(this::counted).toList();
+            return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                    .handle((_, _) -> Reply.json(200, out -> {
+                        out.writeStartObject();
+                        out.writeArrayFieldStart("transactions");
+                        for (CompletableFuture<Outcome> outcome : outcomes) {
+                            if (outcome.isCompletedExceptionally()
+                                    || !(outcome.join() instanceof Outcome.Committed committed)) {
+                                break;
+                            }
+                            out.writeString(committed.transaction());
+                        }
+                        out.writeEndArray();
+                        out.writeEndObject();
+                    }));
+        });
+    }
+
+    private List<CommitBody> readRun(byte[] body) throws IOException {
+        List<CommitBody> run = new ArrayList<>();
+        List<String> ids = new ArrayList<>();
+        try (JsonParser in = Json.FACTORY.createParser(body)) {
+            if (in.nextToken() != JsonToken.START_ARRAY) {
+                throw new MalformedException("the body must be a JSON array of transactions");
+            }
+            while (in.nextToken() != JsonToken.END_ARRAY) {
+                if (run.size() == MAX_IN_A_RUN) {
+                    throw ApiError.tooLarge("a request may have up to " + MAX_IN_A_RUN + " transactions");
+                }
+                run.add(CommitBody.read(in, peer, List.copyOf(ids)));
+                if (!(run.getLast().id() instanceof String id) || ids.contains(id)) {
+                    throw new MalformedException("each transaction needs an 'id' of its own");
+                }
+                ids.add(id);
+            }
+            if (in.nextToken() != null) {
+                throw new MalformedException("there is more after the closing bracket");
+            }
+        }
+        return run;
+    }
+
     private CommitBody read(Request request) throws IOException {
         CommitBody body = CommitBody.read(request.body(), peer);
         return request.rights() instanceof Rights rights ? body.by(rights) : body;
     }
 
-    private CompletableFuture<Reply> commit(CommitBody transaction, Request request) {
+    private CompletableFuture<Outcome> counted(CommitBody transaction) {
         long startNs = System.nanoTime();
-        boolean isPersons = request.rights() != null;
         long edits = transaction.edits().stream()
                 .filter(edit ->
                         !(edit instanceof Edit.Author || edit instanceof Edit.Reason || edit instanceof Edit.Terms))
                 .count();
-        return outcome(transaction).thenApply(outcome -> switch (isPersons
+        return outcome(transaction).thenApply(outcome -> {
+            if (outcome instanceof Outcome.Committed) {
+                keeper.meters().commits.addSince(startNs);
+                keeper.meters().committedEdits.add(edits);
+            }
+            return outcome;
+        });
+    }
+
+    private CompletableFuture<Reply> commit(CommitBody transaction, Request request) {
+        boolean isPersons = request.rights() != null;
+        return counted(transaction).thenApply(outcome -> switch (isPersons
                         && !new OwnWords(peer, transaction.edits()).cover(outcome)
                 ? Redaction.outcome(outcome)
                 : outcome) {
@@ -65,8 +128,6 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
             case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply(refused.edits());
             case Outcome.Unavailable later -> new ApiError(503, later.code(), later.message()).reply();
             case Outcome.Committed committed -> {
-                keeper.meters().commits.addSince(startNs);
-                keeper.meters().committedEdits.add(edits);
                 yield Reply.json(200, out -> {
                     out.writeStartObject();
                     out.writeStringField("transaction", committed.transaction());

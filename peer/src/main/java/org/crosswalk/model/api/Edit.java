@@ -80,12 +80,14 @@ public sealed interface Edit {
      * @param orHold a broken key that is due to a race with another peer is settled by a hold, and not refused
      * @param more with true, no other peer shows this or a later transaction until one has come with false
      * @param keysAsOf a step after which no row may have left or come to a key that an {@link Expect} names
+     * @param after the ids of the requests that it follows, oldest first. The last must have been committed
      */
     record Terms(
             boolean orHold,
             @Nullable Boolean more,
-            @Nullable Long keysAsOf) implements Edit {
-        public static final Terms USUAL = new Terms(false, null, null);
+            @Nullable Long keysAsOf,
+            List<String> after) implements Edit {
+        public static final Terms USUAL = new Terms(false, null, null, List.of());
 
         public static Terms in(List<Edit> edits) {
             return edits.reversed().stream()

@@ -20,6 +20,9 @@ public sealed interface Outcome {
         public static final String ROWS_GONE = "rows_gone";
         public static final String ROWS_MOVED = "rows_moved";
 
+        /** A request that it is to follow has not been committed. */
+        public static final String OUT_OF_TURN = "out_of_turn";
+
         public Refused(String code, String message) {
             this(code, message, List.of());
         }

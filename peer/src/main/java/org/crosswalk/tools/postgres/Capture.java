@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the applications' commits into the outbox and the base, and notes in the same transaction how far it has read the log. As a lane
@@ -18,17 +19,8 @@ import org.crosswalk.model.value.Value;
  */
 final class Capture implements Lane {
     private static final int ROWS_AT_A_TIME = 16_000;
-
-    /** A column's version changes with ALTER COLUMN, which may give the rows other keys, and not with VACUUM FULL. */
-    private static final String KEY_VERSIONS = """
-            SELECT conrelid, concat_ws(' ', conrelid, attnum, a.xmin) AS version FROM pg_constraint
-              JOIN pg_attribute a ON attrelid = conrelid AND attnum = ANY (conkey)
-            WHERE contype = 'p' AND conrelid IN (SELECT prrelid FROM pg_publication_rel)""";
-
-    /** The tables whose keys may have been rewritten since the last start, and those that refer to them. */
-    private static final String REKEYED = "WITH k AS (" + KEY_VERSIONS + "), " + """
-            altered AS (SELECT conrelid FROM k, crosswalk.state WHERE (version = ANY (key_versions)) IS NOT TRUE)
-            TABLE altered UNION SELECT conrelid FROM pg_constraint WHERE confrelid IN (TABLE altered)""";
+    private static final Set<String> NO_PUBLICATION_OR_SPARE_SLOT = Set.of("42704", "53400");
+    private static final String WAITING = "Reading all rows of PostgreSQL, once its open transactions have ended.";
 
     private final Session session;
     private final Session marker;
@@ -51,49 +43,50 @@ final class Capture implements Lane {
         List<String> lsn = session.texts("SELECT lsn FROM crosswalk.state");
         boolean hasLog = !lsn.isEmpty() && slot.resume(Long.parseLong(lsn.getFirst()));
         if (shape.isEmpty()) {
-            compare(Outbox.Source.FIRST_COPY, reporter);
+            compareWithoutTheLog(Outbox.Source.FIRST_COPY, reporter);
         } else if (!hasLog || !shape.contains(installation.shape().rows())) {
             reporter.note("All rows will be compared, since the log "
                     + (hasLog ? "does not tell all that has become of them." : "is lost."));
-            compare(hasLog && salvageTheLog() ? Outbox.Source.APPLICATIONS : Outbox.Source.LOST_LOG, reporter);
-        }
-        session.run("UPDATE crosswalk.state SET key_versions = ARRAY(SELECT version FROM (" + KEY_VERSIONS + ") k)");
-        session.commit();
-    }
-
-    /** Takes what commits it can, and notes the tables that were truncated after those. Tells whether the log can be read, which it cannot if the publication was dropped. */
-    private boolean salvageTheLog() throws SQLException {
-        Set<Long> tables;
-        try {
-            takeWhileItFits(mark());
-            if (!slot.resume(Long.parseLong(
-                    session.texts("SELECT lsn FROM crosswalk.state").getFirst()))) {
-                return false;
+            if (hasLog && salvageTheLog(reporter) instanceof KeyTrail trail) {
+                compare(Outbox.Source.APPLICATIONS, trail, reporter);
+            } else {
+                compareWithoutTheLog(Outbox.Source.LOST_LOG, reporter);
             }
-            tables = slot.truncatedBefore(mark());
-        } catch (SQLException e) {
-            if (!"42704".equals(e.getSQLState())) {
-                throw e;
-            }
-            return false;
         }
-        session.run("UPDATE crosswalk.state SET truncated = truncated || ?::bigint[]", (Object)
-                tables.toArray(Long[]::new));
-        return true;
+        Alterations.forget(session, installation);
     }
 
     /**
-     * Only the log can tell a corrected name from another row. These commits may have done more than it tells, so other campuses show them
-     * together with the comparison. It says nothing of what is done to partitions or by ALTER COLUMN, so those keys may be other rows' by now.
+     * Takes what commits it can, and starts a transaction that sees all others. Gives what the log says of their keys, or null if it cannot be
+     * read, as when the publication was dropped.
      */
-    private void takeWhileItFits(String mark) throws SQLException {
-        List<String> rekeyed = session.texts(REKEYED);
+    private @Nullable KeyTrail salvageTheLog(Reporter reporter) throws SQLException {
+        Alterations alterations = new Alterations(session, installation);
+        try {
+            takeWhileItFits(mark(), alterations);
+            if (!slot.resume(Long.parseLong(
+                    session.texts("SELECT lsn FROM crosswalk.state").getFirst()))) {
+                return null;
+            }
+            session.commit();
+            reporter.note(WAITING);
+            KeyTrail trail = alterations.newTrail();
+            slot.skipToNow(session, trail);
+            return trail;
+        } catch (SQLException e) {
+            if (!NO_PUBLICATION_OR_SPARE_SLOT.contains(String.valueOf(e.getSQLState()))) {
+                throw e;
+            }
+            session.rollback();
+            return null;
+        }
+    }
+
+    /** These commits may have done more than the log tells, so other campuses show them together with the comparison. */
+    private void takeWhileItFits(String mark, Alterations alterations) throws SQLException {
         try {
             while (slot.next(mark) instanceof Slot.Commit commit
-                    && commit.writes().stream()
-                            .noneMatch(write -> write.shared().isPartitioned()
-                                    || rekeyed.contains(
-                                            String.valueOf(write.shared().oid())))) {
+                    && commit.writes().stream().noneMatch(write -> alterations.mayMislead(write.shared()))) {
                 if (!commit.writes().isEmpty()) {
                     var _ = store(List.of(commit));
                     outbox.setInParts(true);
@@ -105,17 +98,20 @@ final class Capture implements Lane {
         }
     }
 
-    private void compare(Outbox.Source source, Reporter reporter)
+    private void compareWithoutTheLog(Outbox.Source source, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
-        reporter.note("Reading all rows of PostgreSQL, once its open transactions have ended.");
+        reporter.note(WAITING);
         session.run("UPDATE crosswalk.state SET lsn = NULL");
-        List<String> truncated = session.texts("SELECT unnest(truncated) FROM crosswalk.state");
         session.commit();
         slot.create(session);
+        compare(source, EarlierInstallation.truncations(session, installation), reporter);
+    }
+
+    /** In the transaction that the slot has started. */
+    private void compare(Outbox.Source source, KeyTrail trail, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
         Pairing pairing = new Pairing(
-                session,
-                shared -> shared,
-                shared -> Pairing.inPostgres(shared, truncated.contains(String.valueOf(shared.oid()))));
+                session, shared -> shared, shared -> Pairing.inPostgres(shared, trail.wasTruncated(shared)), trail);
         Differences differences = new Differences(session, installation, pairing, part -> {
             session.writeBases(Changes.inTurn(part).list());
             outbox.add(UUID.randomUUID(), part, source);
@@ -206,9 +202,9 @@ final class Capture implements Lane {
             Changes changes = replay(commit.writes(), rows);
             if (!changes.isEmpty()) {
                 commits.put(commit.id(), changes);
-                outbox.add(commit.id(), List.of(changes), Outbox.Source.APPLICATIONS);
             }
         }
+        outbox.addCommits(commits);
         var refusal = session.attempt(() ->
                 session.writeBases(Changes.inTurn(List.copyOf(commits.values())).list()));
         if (refusal.isPresent()) {

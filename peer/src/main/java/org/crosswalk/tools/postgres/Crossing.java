@@ -85,6 +85,10 @@ final class Crossing {
         return arriving.with(own.appliedTo(arriving.before()), own.appliedTo(arriving.after()));
     }
 
+    boolean hasMetOthers() {
+        return !passed.isEmpty();
+    }
+
     /** The transaction, for a side that has all which it has passed. */
     Changes onward() {
         return onward;

@@ -2,6 +2,7 @@ package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** Takes over what releases up to format 11 have left in a database. */
+/** Takes over what releases up to format 12 have left in a database. */
 final class EarlierInstallation {
     private static final String SHAPE = """
             SELECT md5(? || string_agg(concat_ws(' ', name, to_regclass(name)::oid, r, pg_relation_filenode(r),
@@ -23,7 +24,7 @@ final class EarlierInstallation {
 
     private EarlierInstallation() {}
 
-    /** Goes on in the log if those releases would have. They confirmed places beyond the one that they had stored. */
+    /** Goes on in the log if format 11 would have. That confirmed places beyond the one that it had stored. */
     static void takeOver(Session session, Collection<SharedTable> tables, Shape shape) throws SQLException {
         session.run(
                 """
@@ -36,7 +37,17 @@ final class EarlierInstallation {
                 tables.stream().map(SharedTable::name).toArray(String[]::new));
     }
 
-    /** They stored a change for each key, and noted where a row had come from another. */
+    /** Format 12 noted the truncated tables before it dropped the log, and may have been stopped in the comparison. */
+    static KeyTrail truncations(Session session, Installation installation) throws SQLException {
+        List<String> oids = session.texts("SELECT unnest(truncated) FROM crosswalk.state");
+        KeyTrail trail = new KeyTrail(Map.of());
+        Maps.filterValues(installation.tables(), shared -> oids.contains(String.valueOf(shared.oid())))
+                .keySet()
+                .forEach(trail::noteTruncated);
+        return trail;
+    }
+
+    /** Format 11 stored a change for each key, and noted where a row had come from another. */
     static Changes withMoves(Changes byKeys, Map<RowKey, RowKey> formerKeys) {
         if (formerKeys.isEmpty()) {
             return byKeys;

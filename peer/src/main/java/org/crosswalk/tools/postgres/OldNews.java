@@ -30,6 +30,11 @@ final class OldNews {
         wasAttachedBefore = Outbox.numberOf(PeerWriter.commitNothing(remote, "attached PostgreSQL")) < own;
     }
 
+    boolean mayBeIn(Outbox.Batch batch) {
+        return batch.source() == Outbox.Source.LOST_LOG
+                || (batch.source() == Outbox.Source.FIRST_COPY && wasAttachedBefore);
+    }
+
     Changes leftOutOf(Changes changes, Outbox.Batch batch) throws SQLException, IOException {
         return switch (batch.source()) {
             case FIRST_COPY -> wasAttachedBefore ? writtenWhileDetached(changes, batch.id()) : changes;

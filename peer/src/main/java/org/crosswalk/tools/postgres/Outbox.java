@@ -1,11 +1,14 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -17,6 +20,9 @@ record Outbox(Session session, Installation installation) {
     /** In place of the peer's name for a commit that changed nothing there. */
     static final String NO_TRANSACTION = "-";
 
+    private static final String SENT = """
+            transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(), round = (SELECT round FROM crosswalk.state) WHERE id = ?""";
+
     /** Where the changes of a batch come from. */
     enum Source {
         /** One commit in the log, or a comparison of tables whose log is whole. */
@@ -26,8 +32,11 @@ record Outbox(Session session, Installation installation) {
         LOST_LOG
     }
 
-    /** @param wasSent the peer has taken it once, and may have lost it */
-    record Batch(UUID id, long rows, boolean wasSent, Source source, String transaction) {}
+    /**
+     * @param weight see {@link RowChange#weight}
+     * @param wasSent the peer has taken it once, and may have lost it
+     */
+    record Batch(UUID id, long weight, boolean wasSent, Source source, String transaction) {}
 
     /** A peer's transactions are numbered in their order. Negative for what is no name of one. */
     static long numberOf(String transaction) {
@@ -35,12 +44,21 @@ record Outbox(Session session, Installation installation) {
     }
 
     void add(UUID id, List<Changes> commits, Source source) throws SQLException {
-        session.run(
-                "INSERT INTO crosswalk.outbox (id, row_count, commits, source) VALUES (?, ?, ?, ?)",
+        add(Map.of(id, commits), source);
+    }
+
+    void addCommits(Map<UUID, Changes> commits) throws SQLException {
+        add(Maps.transformValues(commits, List::of), Source.APPLICATIONS);
+    }
+
+    void add(Map<UUID, List<Changes>> batches, Source source) throws SQLException {
+        List<List<Object>> rows = new ArrayList<>();
+        batches.forEach((id, commits) -> rows.add(List.of(
                 id,
                 commits.stream().mapToInt(commit -> commit.list().size()).sum(),
                 session.json(commits),
-                source.name());
+                source.name())));
+        session.runEach("INSERT INTO crosswalk.outbox (id, row_count, commits, source) VALUES (?, ?, ?, ?)", rows);
     }
 
     void replace(UUID id, Changes commit) throws SQLException {
@@ -56,10 +74,17 @@ record Outbox(Session session, Installation installation) {
     }
 
     List<Changes> commits(UUID id) throws SQLException, IOException {
-        return ChangeJson.read(
-                session.texts("SELECT commits FROM crosswalk.outbox WHERE id = ?", id)
-                        .getFirst(),
-                installation);
+        return Objects.requireNonNull(commits(List.of(id)).get(id));
+    }
+
+    Map<UUID, List<Changes>> commits(List<UUID> ids) throws SQLException, IOException {
+        Map<UUID, List<Changes>> commits = new HashMap<>();
+        for (List<String> row :
+                session.rows("SELECT id, commits FROM crosswalk.outbox WHERE id = ANY (?::uuid[])", (Object)
+                        ids.stream().map(UUID::toString).toArray(String[]::new))) {
+            commits.put(UUID.fromString(row.get(0)), ChangeJson.read(row.get(1), installation));
+        }
+        return commits;
     }
 
     /** Whether some of the unsent batches are parts of one commit. */
@@ -87,8 +112,9 @@ record Outbox(Session session, Installation installation) {
     private List<Batch> batches(String condition) throws SQLException {
         return session
                 .rows(
-                        "SELECT id, row_count, sent IS NOT NULL, source, coalesce(transaction, '') FROM crosswalk.outbox WHERE "
-                                + condition + " ORDER BY sent, batch, place")
+                        "SELECT id, greatest(row_count, (octet_length(commits) / ?)::integer), sent IS NOT NULL, source, coalesce(transaction, '') FROM crosswalk.outbox WHERE "
+                                + condition + " ORDER BY sent, batch, place",
+                        RowChange.CHARS_OF_A_ROW)
                 .stream()
                 .map(row -> new Batch(
                         UUID.fromString(row.get(0)),
@@ -121,14 +147,21 @@ record Outbox(Session session, Installation installation) {
 
     /** @param transaction the peer's name for it */
     void markSent(UUID id, Changes changes, String transaction) throws SQLException {
-        String update = """
-                UPDATE crosswalk.outbox SET commits = ?, transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(),
-                  round = (SELECT round FROM crosswalk.state) WHERE id = ? RETURNING id""";
+        String update = "UPDATE crosswalk.outbox SET commits = ?, " + SENT + " RETURNING id";
         String json = session.json(List.of(changes));
         if (session.texts(update, json, transaction, id).isEmpty()) {
             add(id, List.of(changes), Source.APPLICATIONS);
             session.run(update, json, transaction, id);
         }
+    }
+
+    /** For batches that have gone as they are stored. */
+    void markSent(Map<UUID, String> transactions) throws SQLException {
+        session.runEach(
+                "UPDATE crosswalk.outbox SET " + SENT,
+                transactions.entrySet().stream()
+                        .map(sent -> List.<Object>of(sent.getValue(), sent.getKey()))
+                        .toList());
     }
 
     interface Receipts {

@@ -11,22 +11,29 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs the rows of the bases with those of some relations, where no log tells which is which. Rows are one if they agree in a name, and a
+ * Pairs the rows of the bases with those of some relations, first by what is known of their keys. The others are one if they agree in a name, and a
  * reference agrees if the two parents are one. So the tables are asked for parents first.
  */
 final class Pairing {
     private final Session session;
     private final UnaryOperator<SharedTable> relation;
     private final Function<SharedTable, List<List<Integer>>> signs;
+    private final KeyTrail trail;
 
     /** By table, a relation of the rows that have left their keys, with their {@link #pairs}. */
     private final Map<String, String> leavers = new HashMap<>();
 
     /** @param signs the sets of columns that make two rows one, the surest first */
-    Pairing(Session session, UnaryOperator<SharedTable> relation, Function<SharedTable, List<List<Integer>>> signs) {
+    Pairing(
+            Session session,
+            UnaryOperator<SharedTable> relation,
+            Function<SharedTable, List<List<Integer>>> signs,
+            KeyTrail trail) {
+        this.trail = trail;
         this.session = session;
         this.relation = relation;
         this.signs = signs;
@@ -126,11 +133,14 @@ final class Pairing {
         return pairs;
     }
 
-    /** The base's rows that the other lacks as they are, or whose parents have left their keys. In r0, r1 and so on a reference has followed its parent. */
-    private String changedRows(SharedTable shared, String other) {
+    /** The base's rows that the other lacks as they are, or which have left their keys, or whose parents have. In r0, r1 and so on a reference has followed
+     * its parent, and k0, k1 have the key to which the trail leads. */
+    private String changedRows(SharedTable shared, String other) throws SQLException {
         List<String> followed = new ArrayList<>(Lists.transform(shared.all(), i -> "v." + name(shared, i) + "::text"));
-        StringBuilder joins = new StringBuilder();
-        StringBuilder hasLeft = new StringBuilder("false");
+        String hasDeparted = "d." + name(shared, shared.key().getFirst()) + " IS NOT NULL";
+        StringBuilder joins = new StringBuilder(
+                " LEFT JOIN " + storeDepartures(shared) + " d ON " + shared.each(shared.key(), "d.# = v.#", " AND "));
+        StringBuilder hasLeft = new StringBuilder(hasDeparted);
         StringBuilder isReplaced = new StringBuilder("false");
         int count = 0;
         for (Table.ForeignKey key : shared.naming().references()) {
@@ -157,11 +167,15 @@ final class Pairing {
                 }
             }
         }
-        return "SELECT row_number() OVER () AS o, %s, %s AS replaced FROM %s v LEFT JOIN %s t ON %s%s WHERE ROW(%s)::text <> ROW(%s)::text OR %s"
+        return "SELECT row_number() OVER () AS o, %s, %s, %s AS replaced FROM %s v LEFT JOIN %s t ON %s%s WHERE ROW(%s)::text <> ROW(%s)::text OR %s"
                 .formatted(
                         each(
                                 shared.all(),
                                 i -> "v.%s AS v%2$d, %3$s AS r%2$d".formatted(name(shared, i), i, followed.get(i))),
+                        each(
+                                shared.key(),
+                                i -> "CASE WHEN %s THEN d.%s::text ELSE v.%s::text END AS k%d"
+                                        .formatted(hasDeparted, SharedTable.newName(i), name(shared, i), i)),
                         isReplaced,
                         shared.base(),
                         other,
@@ -172,10 +186,53 @@ final class Pairing {
                         hasLeft);
     }
 
+    private String storeDepartures(SharedTable shared) throws SQLException {
+        String name = store(
+                "departed",
+                shared,
+                "SELECT %s, %s FROM %s LIMIT 0"
+                        .formatted(
+                                shared.names(shared.key()),
+                                each(shared.key(), i -> name(shared, i) + " AS " + SharedTable.newName(i)),
+                                shared.base()));
+        for (List<List<Value>> some : Lists.partition(trail.departures(shared), Session.ROWS_A_FETCH)) {
+            var _ = session.attemptEach(
+                    some,
+                    keys -> session.runFor(
+                            keys,
+                            "INSERT INTO " + name + " SELECT * FROM "
+                                    + shared.asBase().given(shared.key(), shared.key())));
+        }
+        session.run("ANALYZE " + name);
+        return name;
+    }
+
     /** A row that has stayed under a parent's key is not the same if that key is somebody else's now. */
     private String link(SharedTable shared, String old, String fresh) throws SQLException {
         String links = "pg_temp.links_" + shared.oid();
         session.run("CREATE TEMPORARY TABLE " + links + " (o bigint UNIQUE, n bigint UNIQUE) ON COMMIT DROP");
+        String byTheTrail =
+                "INSERT INTO %s SELECT o, n FROM %s v JOIN %s t ON (%s) = (%s) WHERE NOT replaced ON CONFLICT DO NOTHING"
+                        .formatted(
+                                links,
+                                old,
+                                fresh,
+                                each(shared.key(), i -> "k" + i),
+                                each(shared.key(), i -> "t" + i + "::text"));
+        KeyTrail.Certainty certainty = trail.certainty(shared);
+        // A wider type leaves each key in use. A rewrite of the keys hardly does.
+        boolean hasAllKeys = !exists("SELECT %s FROM %s EXCEPT SELECT %s FROM %s"
+                .formatted(each(shared.key(), i -> "k" + i), old, each(shared.key(), i -> "t" + i + "::text"), fresh));
+        if (certainty == KeyTrail.Certainty.SURE
+                || (certainty == KeyTrail.Certainty.KEYS_AND_NAMES_ALTERED
+                        && hasAllKeys
+                        && !hasParentsThatLeft(shared))) {
+            session.run(byTheTrail);
+        } else if (certainty == KeyTrail.Certainty.KEYS_ALTERED
+                && !hasAllKeys
+                && shared.naming().names().isEmpty()) {
+            linkByValues(shared, links, old, fresh);
+        }
         for (List<Integer> sign : signs.apply(shared)) {
             // A name that is NULL names nobody.
             List<Integer> needed = sign.containsAll(shared.key())
@@ -194,8 +251,27 @@ final class Pairing {
                             each(sign, i -> "t" + i + "::text"),
                             each(needed, i -> "t" + i)));
         }
+        if (certainty != KeyTrail.Certainty.NONE && hasAllKeys) {
+            session.run(byTheTrail);
+        }
         session.run("ANALYZE " + links);
         return links;
+    }
+
+    private boolean hasParentsThatLeft(SharedTable shared) {
+        return shared.naming().references().stream().anyMatch(key -> leavers.containsKey(key.parent()));
+    }
+
+    /** For rows whose keys have been rewritten, and none of which has been deleted: those that alone have their other values. */
+    private void linkByValues(SharedTable shared, String links, String old, String fresh) throws SQLException {
+        List<Integer> rest = shared.all().stream()
+                .filter(i -> !shared.key().contains(i)
+                        || shared.naming().references().stream()
+                                .anyMatch(key -> key.columns().contains(i)))
+                .toList();
+        session.run("""
+                INSERT INTO %s SELECT o, n FROM (SELECT min(o) AS o, ROW(%s)::text AS rest FROM %s GROUP BY 2 HAVING count(*) = 1) v
+                  JOIN (SELECT min(n) AS n, ROW(%s)::text AS rest FROM %s GROUP BY 2 HAVING count(*) = 1) t USING (rest)""".formatted(links, each(rest, i -> "r" + i), old, each(rest, i -> "t" + i + "::text"), fresh));
     }
 
     private String store(String prefix, SharedTable shared, String query) throws SQLException {

@@ -89,12 +89,16 @@ final class PeerCopy {
         }
         // After the first copy the parts share one transaction, since any of the peer's may span them all.
         boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
-        var _ = new Differences(copy, installation, new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer), part -> {
-                    settle(part, holds, patientWriter);
-                    if (isFirst) {
-                        session.commit();
-                    }
-                })
+        var _ = new Differences(
+                        copy,
+                        installation,
+                        new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, new KeyTrail(Map.of())),
+                        part -> {
+                            settle(part, holds, patientWriter);
+                            if (isFirst) {
+                                session.commit();
+                            }
+                        })
                 .read("Writing PostgreSQL", reporter);
         // A row may have been refused for want of a later part.
         holds.retry(patientWriter);

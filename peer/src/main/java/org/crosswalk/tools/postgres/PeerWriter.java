@@ -1,10 +1,13 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -61,7 +64,46 @@ final class PeerWriter {
 
     /** It ends any parts, unless the id has been used. Gives the transaction that has the id. */
     static String commitNothing(RemoteTables remote, String id) throws IOException {
-        return post(remote, id, null, new Edit.Terms(false, false, null), List.of());
+        return post(remote, id, null, new Edit.Terms(false, false, null, List.of()), List.of());
+    }
+
+    /** The transaction that has this id, if the peer has taken one. The question follows a request that was never made, and so commits nothing. */
+    Optional<String> transactionOf(UUID id) throws IOException {
+        try {
+            return Optional.of(post(
+                    remote,
+                    id.toString(),
+                    null,
+                    new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString())),
+                    List.of()));
+        } catch (ApiException e) {
+            if (!e.code().equals(Outcome.Refused.OUT_OF_TURN)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** For a commit that the peer has taken already. */
+    void noteSent(UUID id, Changes commit, String transaction) throws SQLException {
+        noteSent(id, Crossing.ofCommit(commit, arrivals), transaction);
+    }
+
+    private void noteSent(UUID id, Crossing crossing, String transaction) throws SQLException {
+        outbox.markSent(id, crossing.onward(), transaction);
+        feed.noteSent(transaction, crossing.onward());
+        crossing.conclude();
+    }
+
+    /** Sends the first of these commits in one request, as far as they need no answers. */
+    CommitRun.Result sendRun(SequencedMap<UUID, Changes> commits)
+            throws SQLException, IOException, InterruptedException {
+        CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
+        CommitRun.Result result = run.send(commits);
+        outbox.markSent(result.transactions());
+        result.transactions()
+                .forEach((id, transaction) -> feed.noteSent(transaction, Objects.requireNonNull(commits.get(id))));
+        return result;
     }
 
     /** For ids, and for what the peer has lost. These have the peer's keys already. */
@@ -105,9 +147,7 @@ final class PeerWriter {
             return feed.pending().translate(ofNews.onward(), orphans);
         });
         if (answer.refusal.isEmpty()) {
-            outbox.markSent(id, crossing.onward(), answer.transaction);
-            feed.noteSent(answer.transaction, crossing.onward());
-            crossing.conclude();
+            noteSent(id, crossing, answer.transaction);
         } else if (answer.isAboutChildren
                 && inPlace(commit).passedKeys().size() < commit.passedKeys().size()) {
             return send(id, inPlace(commit), inPlace(news));
@@ -143,7 +183,11 @@ final class PeerWriter {
             if (edits == null || !changes.list().equals(tried)) {
                 tried = changes.list();
                 edits = new Edits(
-                        changes, outbox.installation(), new Respelling(outbox.session()).atThePeer(tried, rows));
+                        changes,
+                        outbox.installation(),
+                        new Respelling(outbox.session())
+                                .atThePeer(
+                                        tried, rows.find(Lists.transform(Respelling.inDoubt(tried), RowChange::key))));
             }
             if (edits.unfitValue().isPresent()) {
                 return new Answer(Outbox.NO_TRANSACTION, edits.unfitValue(), false);
@@ -192,7 +236,7 @@ final class PeerWriter {
                 remote,
                 id.toString(),
                 isFill ? "ids from PostgreSQL" : null,
-                new Edit.Terms(isWhole && !isFill, isInParts ? true : null, step),
+                new Edit.Terms(isWhole && !isFill, isInParts ? true : null, step, List.of()),
                 edits);
     }
 

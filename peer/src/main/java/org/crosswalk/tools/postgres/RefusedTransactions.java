@@ -112,10 +112,7 @@ final class RefusedTransactions implements Lane {
     /** The side may have another row under the key of a parent that is held. */
     private Optional<String> apply(UUID id, Changes changes, Side side)
             throws SQLException, IOException, InterruptedException {
-        if (!holds.isEmpty()
-                && changes.list().stream()
-                        .flatMap(change -> change.newParents().stream())
-                        .anyMatch(parent -> holdOf(parent).fills(parent) && !changes.fills(parent))) {
+        if (refersToAHeldRow(changes)) {
             return Optional.of("it refers to a row that is held");
         }
         try {
@@ -123,6 +120,18 @@ final class RefusedTransactions implements Lane {
         } catch (Changes.ClashException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    private boolean refersToAHeldRow(Changes changes) {
+        return !holds.isEmpty()
+                && changes.list().stream()
+                        .flatMap(change -> change.newParents().stream())
+                        .anyMatch(parent -> holdOf(parent).fills(parent) && !changes.fills(parent));
+    }
+
+    /** Whether it has nothing to do with any hold. */
+    boolean isClearOf(Changes changes) {
+        return touchedBy(changes).isEmpty() && !refersToAHeldRow(changes);
     }
 
     private Set<UUID> touchedBy(Changes changes) {

@@ -1,9 +1,8 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Lists;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,17 +10,23 @@ import org.crosswalk.model.value.Value;
 
 /** PostgreSQL gives back '09:00:00' for the peer's '09:00'. Whoever has read the one has seen the other. */
 record Respelling(Session session) {
-    /** The rows before these updates, where they change such a column, with the peer's spelling of each value that it still has. */
-    Map<RowKey, List<Value>> atThePeer(List<RowChange> changes, PeerRows peer) throws SQLException, IOException {
-        List<RowChange> inDoubt = changes.stream()
+    /** The updates of such columns. */
+    static List<RowChange> inDoubt(List<RowChange> changes) {
+        return changes.stream()
                 .filter(change -> change.changedColumns().stream()
                                 .anyMatch(i -> change.shared().columns().get(i).respells())
                         && !change.isFill())
                 .toList();
-        Map<RowKey, List<Value>> rows = peer.find(Lists.transform(inDoubt, RowChange::key));
-        for (RowChange change : inDoubt) {
-            if (rows.get(change.key()) instanceof List<Value> row) {
+    }
+
+    /** The rows before these updates, if the peer still has some of their values and spells those otherwise. */
+    Map<RowKey, List<Value>> atThePeer(List<RowChange> changes, Map<RowKey, List<Value>> ofThePeer)
+            throws SQLException {
+        Map<RowKey, List<Value>> rows = new HashMap<>();
+        for (RowChange change : inDoubt(changes)) {
+            if (ofThePeer.get(change.key()) instanceof List<Value> row) {
                 rows.put(change.key(), asIn(row, change.shared(), Objects.requireNonNull(change.before())));
+                rows.remove(change.key(), change.before());
             }
         }
         return rows;

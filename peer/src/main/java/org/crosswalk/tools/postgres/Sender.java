@@ -1,27 +1,58 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.function.Function;
 import org.crosswalk.host.client.ApiException;
 
 /** Commits the outbox at the peer, in order. */
-record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter) {
+final class Sender {
+    private final Outbox outbox;
+    private final PeerWriter writer;
+    private final RefusedTransactions holds;
+    private final OldNews oldNews;
+    private final Reporter reporter;
+
+    /** The peer may have taken the next batches just before a crash. Their edits cannot be made again, since it has gone on from there. */
+    private boolean mayHaveForgotten = true;
+
+    Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter) {
+        this.outbox = outbox;
+        this.writer = writer;
+        this.holds = holds;
+        this.oldNews = oldNews;
+        this.reporter = reporter;
+    }
+
     /** Afterwards each commit is sent or held. A hold may have got through just before a crash, so the holds come before new commits. */
     void send() throws SQLException, IOException, InterruptedException {
         List<Outbox.Batch> batches = outbox.unsent();
-        long total = batches.stream().mapToLong(Outbox.Batch::rows).sum();
+        long total = batches.stream().mapToLong(Outbox.Batch::weight).sum();
         long done = 0;
         if (outbox.isInParts()) {
             writer.beginParts();
         }
-        for (Outbox.Batch batch : batches) {
-            if (!batch.wasSent() && holds.isDue()) {
-                holds.retry(writer::sendWhole);
+        for (var rest = Iterators.peekingIterator(batches.iterator()); rest.hasNext(); ) {
+            Deque<Outbox.Batch> some = new ArrayDeque<>(List.of(rest.next()));
+            long weight = some.element().weight();
+            while (rest.hasNext()
+                    && some.size() < CommitRun.MOST_COMMITS
+                    && weight + rest.peek().weight() <= CommitRun.MOST_WEIGHT) {
+                weight += rest.peek().weight();
+                some.add(rest.next());
             }
-            send(batch);
-            done += batch.rows();
+            sendAll(some);
+            done += weight;
             reporter.progress("Sending to the peer", done, total);
         }
         boolean isInParts = outbox.isInParts();
@@ -35,10 +66,61 @@ record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNe
         }
     }
 
+    private void sendAll(Deque<Outbox.Batch> batches) throws SQLException, IOException, InterruptedException {
+        var stored = outbox.commits(batches.stream().map(Outbox.Batch::id).toList());
+        Function<Outbox.Batch, List<Changes>> commits = batch -> Objects.requireNonNull(stored.get(batch.id()));
+        for (boolean isRefused = false; !batches.isEmpty(); ) {
+            Outbox.Batch first = batches.element();
+            if (!first.wasSent() && mayHaveForgotten && recall(first.id(), commits.apply(first))) {
+                batches.remove();
+                continue;
+            }
+            if (!first.wasSent() && holds.isDue()) {
+                holds.retry(writer::sendWhole);
+            }
+            CommitRun.Result run = writer.sendRun(plainOnes(isRefused ? List.of() : batches, commits));
+            outbox.session().commit();
+            mayHaveForgotten |= run.isNextRefused();
+            isRefused = run.isNextRefused();
+            if (!batches.removeIf(batch -> run.transactions().containsKey(batch.id())) && !isRefused) {
+                send(batches.remove(), commits.apply(first));
+            }
+        }
+    }
+
+    /** Notes a batch as sent if the peer has it. */
+    private boolean recall(UUID id, List<Changes> commits) throws SQLException, IOException, InterruptedException {
+        Optional<String> transaction = writer.transactionOf(id);
+        mayHaveForgotten = transaction.isPresent();
+        boolean isSettled = mayHaveForgotten
+                && holds.settle(id, commits, (_, changes) -> {
+                    writer.noteSent(id, changes, transaction.orElseThrow());
+                    return Optional.empty();
+                });
+        if (isSettled) {
+            outbox.dropUnlessSent(id);
+            outbox.session().commit();
+        }
+        return isSettled;
+    }
+
+    private SequencedMap<UUID, Changes> plainOnes(
+            Collection<Outbox.Batch> batches, Function<Outbox.Batch, List<Changes>> commits) {
+        SequencedMap<UUID, Changes> plain = new LinkedHashMap<>();
+        for (Outbox.Batch batch : batches) {
+            Changes changes = Changes.inTurn(commits.apply(batch));
+            if (batch.wasSent() || oldNews.mayBeIn(batch) || !holds.isClearOf(changes)) {
+                break;
+            }
+            plain.put(batch.id(), changes);
+        }
+        return plain;
+    }
+
     /** One that is sent again is older than the holds, and so replaces none of their values. */
-    private void send(Outbox.Batch batch) throws SQLException, IOException, InterruptedException {
+    private void send(Outbox.Batch batch, List<Changes> stored) throws SQLException, IOException, InterruptedException {
         UUID id = batch.id();
-        List<Changes> commits = outbox.commits(id);
+        List<Changes> commits = stored;
         boolean isSettled;
         try {
             isSettled = (batch.wasSent()
@@ -61,7 +143,7 @@ record Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNe
         outbox.dropUnlessSent(id);
         outbox.session().commit();
         for (Outbox.Batch half : halves) {
-            send(half);
+            send(half, outbox.commits(half.id()));
         }
     }
 }

@@ -78,6 +78,19 @@ final class Session implements AutoCloseable {
         }
     }
 
+    /** Once for each list of parameters, without waiting in between. */
+    void runEach(String sql, List<List<Object>> parameters) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (List<Object> some : parameters) {
+                for (int i = 0; i < some.size(); i++) {
+                    statement.setObject(i + 1, some.get(i));
+                }
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+    }
+
     /** The rows are fetched as they are read. */
     ResultSet open(String sql, @Nullable Object... parameters) throws SQLException {
         PreparedStatement statement = prepare(sql, parameters);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
+import org.postgresql.replication.fluent.logical.ChainedLogicalCreateSlotBuilder;
 
 /**
  * Reads the applications' commits from PostgreSQL's log, in the format of pgoutput.
@@ -50,7 +51,21 @@ final class Slot implements AutoCloseable {
     record Write(
             SharedTable shared,
             @Nullable RowKey oldKey,
-            @Nullable List<@Nullable Value> row) {}
+            @Nullable List<@Nullable Value> row) {
+        private @Nullable RowKey newKey() {
+            if (row == null) {
+                return null;
+            }
+            List<Value> key = new ArrayList<>();
+            for (int column : shared.key()) {
+                key.add(
+                        row.get(column) instanceof Value value
+                                ? value
+                                : Objects.requireNonNull(oldKey).values().get(key.size()));
+            }
+            return new RowKey(shared.table().name(), key);
+        }
+    }
 
     /** The log does not tell what has become of the rows, so they have to be compared. */
     static final class GapException extends SQLException {
@@ -62,7 +77,7 @@ final class Slot implements AutoCloseable {
     }
 
     /** @param positions for each column in the log, the peer's, or -1 */
-    private record Relation(SharedTable shared, List<Integer> positions) {}
+    private record Relation(SharedTable shared, List<Integer> positions, boolean tellsKeys) {}
 
     private final Installation installation;
     private final Database database;
@@ -117,18 +132,25 @@ final class Slot implements AutoCloseable {
         release();
         drop(session, installation.slot());
         session.commit();
-        var made = connect()
+        readLsn = startSnapshot(session, newSlot().withSlotName(installation.slot()));
+    }
+
+    private ChainedLogicalCreateSlotBuilder newSlot() throws SQLException {
+        return connect()
                 .unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .createReplicationSlot()
                 .logical()
-                .withSlotName(installation.slot())
-                .withOutputPlugin("pgoutput")
-                .make();
+                .withOutputPlugin("pgoutput");
+    }
+
+    /** Gives the place in the log before which the session's new transaction sees all commits. */
+    private long startSnapshot(Session session, ChainedLogicalCreateSlotBuilder slot) throws SQLException {
+        var made = slot.make();
         session.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
         session.run("SET TRANSACTION SNAPSHOT '" + made.getSnapshotName() + "'");
-        readLsn = made.getConsistentPoint().asLong();
         close();
+        return made.getConsistentPoint().asLong();
     }
 
     static void drop(Session session, String name) throws SQLException {
@@ -203,22 +225,52 @@ final class Slot implements AutoCloseable {
                 + Math.max(LEAST_TIME_TO_FREEING.toNanos(), PAUSE_OVER_WORK * (System.nanoTime() - startNs));
     }
 
-    /** Passes over all up to a mark, and gives the tables that were truncated. */
-    Set<Long> truncatedBefore(String mark) throws SQLException {
+    /** Starts a transaction in the session, and passes over the commits that it sees. The trail gets what they have done to keys. */
+    void skipToNow(Session session, KeyTrail trail) throws SQLException {
+        release();
+        // Only a new slot gives a snapshot together with its place in the log.
+        String name = "crosswalk_" + UUID.randomUUID().toString().replace('-', '_');
+        long nowLsn = startSnapshot(session, newSlot().withSlotName(name).withTemporaryOption());
+        marker.mark(name);
+        marker.commit();
         open();
-        Set<Long> tables = new HashSet<>();
-        while (true) {
+        for (boolean isOwn = false; stream != null; ) {
             ByteBuffer message = read();
             byte kind = message.get();
-            if (kind == 'M' && string(skip(message, 1 + Long.BYTES)).equals(mark)) {
-                return tables;
-            }
-            if (kind == 'T') {
-                for (skip(message, Integer.BYTES + 1); message.hasRemaining(); ) {
-                    tables.add(Integer.toUnsignedLong(message.getInt()));
+            switch (kind) {
+                case 'B' -> {
+                    isOwn = false;
+                    if (message.getLong() >= nowLsn) {
+                        close();
+                    }
                 }
+                case 'M' -> isOwn |= string(skip(message, 1 + Long.BYTES)).equals(installation.ownMark());
+                case 'R' -> {
+                    if (readRelation(message) instanceof Relation relation && !relation.tellsKeys()) {
+                        trail.noteUnknown(relation.shared().table().name());
+                    }
+                }
+                case 'U', 'D' -> {
+                    if (!isOwn
+                            && relations.get(message.getInt()) instanceof Relation relation
+                            && relation.tellsKeys()) {
+                        Write write = readWrite(kind, message, relation);
+                        if (write.oldKey() instanceof RowKey key && !key.equals(write.newKey())) {
+                            trail.noteLeft(key, write.newKey());
+                        }
+                    }
+                }
+                case 'T' -> {
+                    for (skip(message, Integer.BYTES + 1); message.hasRemaining(); ) {
+                        if (relations.get(message.getInt()) instanceof Relation relation) {
+                            trail.noteTruncated(relation.shared().table().name());
+                        }
+                    }
+                }
+                default -> {}
             }
         }
+        readLsn = nowLsn;
     }
 
     /** Waits for the next commit. It has no writes if {@code attach} made it, and is null if it carries this mark. */
@@ -241,7 +293,15 @@ final class Slot implements AutoCloseable {
                             : new Commit(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), writes);
                 }
                 case 'M' -> marks.add(string(skip(message, 1 + Long.BYTES)));
-                case 'R' -> readRelation(message);
+                case 'R' -> {
+                    if (readRelation(message) instanceof Relation relation
+                            && !(relation.tellsKeys()
+                                    && relation.positions()
+                                            .containsAll(relation.shared().all()))) {
+                        throw new GapException(
+                                relation.shared().name() + " has had other columns, or another REPLICA IDENTITY");
+                    }
+                }
                 case 'I', 'U', 'D' -> {
                     if (!marks.contains(installation.ownMark())
                             && relations.get(message.getInt()) instanceof Relation relation) {
@@ -258,24 +318,28 @@ final class Slot implements AutoCloseable {
         }
     }
 
-    private void readRelation(ByteBuffer message) throws GapException {
+    /** Null unless it is shared. */
+    private @Nullable Relation readRelation(ByteBuffer message) {
         int oid = message.getInt();
         for (SharedTable shared : installation.tables().values()) {
             if ((int) shared.oid() == oid) {
                 var _ = string(message);
                 var _ = string(message);
                 List<Integer> positions = new ArrayList<>();
+                List<Integer> identity = new ArrayList<>();
                 for (int left = skip(message, 1).getShort(); left > 0; left--) {
+                    boolean isOfIdentity = (message.get() & 1) != 0;
                     positions.add(Lists.transform(shared.columns(), SharedTable.Column::bareName)
-                            .indexOf(string(skip(message, 1))));
+                            .indexOf(string(message)));
+                    if (isOfIdentity) {
+                        identity.add(positions.getLast());
+                    }
                     skip(message, 2 * Integer.BYTES);
                 }
-                if (!positions.containsAll(shared.all())) {
-                    throw new GapException(shared.name() + " has other columns");
-                }
-                relations.put(oid, new Relation(shared, positions));
+                relations.put(oid, new Relation(shared, positions, identity.containsAll(shared.key())));
             }
         }
+        return relations.get(oid);
     }
 
     /** An update has an old row only if its key has changed or is long, or under REPLICA IDENTITY FULL. */

@@ -3,6 +3,8 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is not a row: what belongs to a row follows it to another key, and never passes to the next row under its old one. */
@@ -343,6 +345,51 @@ class AttachedKeysTest extends WithLikeCampuses {
         awaitRows("south", GUESTS, "last|||");
         awaitRows("south", "SELECT name, room FROM exam ORDER BY term", "Law|of Ann", "Bob|of Bob");
         awaitRows("south", EXAMS, "S1|Ann|1|Law", "S2|Bob|2|Bob");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE student ALTER number TYPE text USING number::integer + 1",
+                "ALTER TABLE student ALTER id TYPE bigint, ALTER number TYPE text USING number::integer + 1",
+                "TRUNCATE visit; UPDATE student SET number = '3' WHERE number = '2'; UPDATE student SET number = '2' WHERE number = '1'",
+                "INSERT INTO sitting (id) SELECT generate_series(1, 99); UPDATE student SET number = '3' WHERE number = '2'; UPDATE student SET number = '2' WHERE number = '1'"
+            })
+    void aStudentKeepsWhatIsHersIfHerNumberChangesBeforeAComparison(String migration) throws Exception {
+        sql("south", "ALTER TABLE student ADD account text");
+        north(student("1", "Ann") + student("2", "Bob"));
+        attach("north");
+        attach("south");
+        awaitRows("south", EXAMS, "1|Ann|1|Ann", "2|Bob|1|Bob");
+        sql("south", "UPDATE student SET account = name, by_south = name");
+        awaitRows("north", "SELECT count(by_south) FROM student", "2");
+        stopAttach("north");
+
+        north(migration + "; UPDATE student SET name = 'Anna' WHERE name = 'Ann'");
+        attach("north");
+
+        awaitRows("south", EXAMS, "2|Anna|1|Ann", "3|Bob|1|Bob");
+        assertThat(sql("south", "SELECT account, by_south FROM student ORDER BY number"))
+                .isEqualTo("Ann|Ann\nBob|Bob");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE guest ALTER number TYPE text USING number::integer + 1",
+                "TRUNCATE visit; UPDATE guest SET number = '3' WHERE number = '2'; UPDATE guest SET number = '2' WHERE number = '1'",
+                "INSERT INTO sitting (id) SELECT generate_series(1, 99); UPDATE guest SET number = -number::integer; UPDATE guest SET number = 1 - number::integer"
+            })
+    void aGuestKeepsWhatIsHersIfHerKeyChangesBeforeAComparison(String migration) throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('1', 'Ann'), ('2', 'Bob')");
+        attach("north");
+        awaitAtPeer("south", "SELECT count(*) FROM guest", "2");
+        south("UPDATE guest SET by_south = name");
+        awaitRows("north", "SELECT count(by_south) FROM guest", "2");
+
+        north(migration + "; INSERT INTO guest (number, name) VALUES ('1', 'Cy')");
+
+        awaitAtBoth(GUESTS, "1|Cy||", "2|Ann||Ann", "3|Bob||Bob");
     }
 
     @Test

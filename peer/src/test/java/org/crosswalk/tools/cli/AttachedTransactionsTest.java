@@ -189,4 +189,46 @@ class AttachedTransactionsTest extends WithLikeCampuses {
 
         awaitRows("north", "SELECT seats FROM sitting ORDER BY id", "2", "1");
     }
+
+    @Test
+    void commitsThatHaveWaitedShareTheirSyncs() throws Exception {
+        attach("north");
+        stopAttach("north");
+        for (int id = 0; id < 20; id++) {
+            north("INSERT INTO guest (number) VALUES (" + id + ")");
+            north("UPDATE guest SET name = 'Ann' WHERE name IS NULL; INSERT INTO visit (guest, term) VALUES (" + id
+                    + ", 1)");
+        }
+        north("""
+                CREATE TABLE syncs (id xid8);
+                CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO syncs SELECT pg_current_xact_id(); RETURN NULL; END';
+                CREATE TRIGGER note AFTER UPDATE ON crosswalk.outbox FOR EACH ROW EXECUTE FUNCTION note();
+                ALTER TABLE crosswalk.outbox ENABLE ALWAYS TRIGGER note""");
+
+        attach("north");
+
+        assertThat(north("SELECT count(*), count(DISTINCT id) FROM syncs")).isEqualTo("40|1");
+        awaitAtBoth("SELECT count(*) FROM visit JOIN guest g ON guest = number WHERE g.name = 'Ann'", "20");
+    }
+
+    @Test
+    void commitsThatGotThroughJustBeforeACrashAreNotMadeAgain() throws Exception {
+        north("INSERT INTO guest (number, name, remark) VALUES ('S1', 'Ann', 'of Ann')");
+        attach("north");
+        stopAttach("north");
+        north("UPDATE guest SET by_north = 'on Ann'");
+        north("INSERT INTO guest (number, name, remark) VALUES ('S2', 'Bob', 'of Bob')");
+        north("UPDATE guest SET number = name; UPDATE guest SET number = CASE name WHEN 'Ann' THEN 'S2' ELSE 'S1' END");
+        north("ALTER TABLE crosswalk.outbox ADD CONSTRAINT crash CHECK (transaction IS NULL) NOT VALID");
+        startAttach("north");
+        awaitAtPeer("north", GUESTS, "S1,Bob,,", "S2,Ann,on Ann,");
+        stopAttach("north");
+
+        north("ALTER TABLE crosswalk.outbox DROP CONSTRAINT crash; UPDATE guest SET by_south = name");
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S1|Bob||Bob", "S2|Ann|on Ann|Ann");
+        assertThat(north("SELECT remark FROM guest ORDER BY number; TABLE crosswalk.held; TABLE crosswalk.orphaned"))
+                .isEqualTo("of Bob\nof Ann");
+    }
 }

@@ -118,6 +118,26 @@ class MergedEditsTest extends WithRegistry {
         }
     }
 
+    @Test
+    void aRunEndsAtItsFirstRefusal() throws IOException {
+        String read = client("north").lastEventId().replaceFirst(".*-", "");
+        String insert = "{'id': '%s', 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': %d}}]}";
+        String regrade = "{'id': 'b', 'keys_as_of': " + read
+                + ", 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': 1}, 'row': {}},"
+                + " {'op': 'update', 'table': 'exam', 'key': {'id': 1}, 'set': {'grade': 7}}]}";
+        String run = List.of(insert.formatted("a", 1), regrade, insert.formatted("c", 1), insert.formatted("d", 2))
+                .toString();
+
+        var answer = client("north")
+                .send(
+                        "POST",
+                        "/v1/attachment/transactions",
+                        run.replace('\'', '"').getBytes(UTF_8));
+
+        assertThat(answer.path("transactions")).hasSize(2).doesNotHaveDuplicates();
+        assertThat(exams()).containsExactly("1,7,");
+    }
+
     private List<String> exams() {
         return registry.rows("north", "SELECT * FROM exam ORDER BY id");
     }

@@ -57,6 +57,7 @@ class OpenApiTest extends WithConsortium {
                 "PUT",
                 "/v1/attachment",
                 "{'sending_lag_seconds': 1, 'arrival_lag_seconds': 2, 'held': 0, 'orphaned': 0, 'problem': null}");
+        send("north", "POST", "/v1/attachment/transactions", "[{'id': 'first', 'more': false, 'edits': []}]");
         get("north", "/v1/status");
         get("north", "/v1/health");
         get("north", "/v1/clock");

@@ -1,0 +1,71 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import java.sql.SQLException;
+
+/** Which tables and columns may have been changed, since the last start, in ways of which the log says nothing. */
+final class Alterations {
+    /**
+     * A column's version changes with ALTER COLUMN, and not with VACUUM FULL. A table's changes if its writes may have been kept out of the
+     * log, and with whatever is done to a partition.
+     */
+    private static final String VERSIONS = """
+            WITH shared AS (SELECT prrelid, r.oid, p.xmin FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'crosswalk')
+            SELECT prrelid, attname::text, concat_ws(' ', prrelid, attnum, a.xmin) AS version
+            FROM shared JOIN pg_attribute a ON attrelid = prrelid AND attnum > 0
+            UNION ALL SELECT prrelid, '', concat_ws(' ', 'table', prrelid, oid, xmin, ARRAY(SELECT (inhrelid, i.xmin::text, pg_relation_filenode(inhrelid))
+              FROM pg_partition_tree(prrelid) JOIN pg_inherits i ON inhrelid = relid ORDER BY inhrelid)) FROM shared""";
+
+    private static final String WHOLE_TABLE = "";
+
+    private final SetMultimap<Long, String> unaltered = HashMultimap.create();
+    private final Installation installation;
+
+    Alterations(Session session, Installation installation) throws SQLException {
+        this.installation = installation;
+        session.read(
+                "SELECT prrelid, attname FROM (" + VERSIONS + ") v, crosswalk.state WHERE version = ANY (key_versions)",
+                row -> unaltered.put(row.getLong(1), row.getString(2)));
+    }
+
+    /** The bases have all that has been done to the tables so far. */
+    static void forget(Session session, Installation installation) throws SQLException {
+        session.run("UPDATE crosswalk.state SET key_versions = ARRAY(SELECT version FROM (" + VERSIONS + ") v)");
+        installation.requireSameShape(session);
+        session.commit();
+    }
+
+    /** Whether a row in the log may have keys, names or references that the bases know as other rows'. */
+    boolean mayMislead(SharedTable shared) {
+        return (shared.isPartitioned() && !unaltered.containsEntry(shared.oid(), WHOLE_TABLE))
+                || alters(shared, shared.key())
+                || alters(shared, Iterables.concat(shared.table().uniques()))
+                || shared.table().foreignKeys().stream()
+                        .anyMatch(key -> alters(installation.table(key.parent()), key.parentColumns()));
+    }
+
+    /** For the rest of the log. */
+    KeyTrail newTrail() {
+        return new KeyTrail(Maps.transformValues(installation.tables(), shared -> {
+            if (!unaltered.containsEntry(shared.oid(), WHOLE_TABLE)) {
+                return KeyTrail.Certainty.NONE;
+            }
+            if (!alters(shared, shared.key())) {
+                return KeyTrail.Certainty.SURE;
+            }
+            return alters(shared, Iterables.concat(shared.naming().names()))
+                    ? KeyTrail.Certainty.KEYS_AND_NAMES_ALTERED
+                    : KeyTrail.Certainty.KEYS_ALTERED;
+        }));
+    }
+
+    private boolean alters(SharedTable shared, Iterable<Integer> columns) {
+        return !Iterables.all(
+                columns,
+                i -> unaltered.containsEntry(
+                        shared.oid(), shared.columns().get(i).bareName()));
+    }
+}
