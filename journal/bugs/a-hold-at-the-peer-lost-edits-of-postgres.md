@@ -4,6 +4,6 @@
 
 **Cause.** Only own held rows were found. A commit that had lost an edit could still lead to a hold. A first copy was one transaction.
 
-**Fix.** Each is mended where it was. A first copy is cut into about a thousand transactions, which [only makes that smaller](open-limits-of-attach.md).
+**Fix.** Each is mended where it was. A first copy was cut into about a thousand transactions, which only made that smaller. Now that they [share their syncs](attach-fell-behind.md), each row is one.
 
 **Test.** `AttachedHoldsTest`, `AttachmentTest`.

@@ -127,8 +127,8 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
                 ApiError.tooLarge(refused.message()).reply();
             case Outcome.Refused refused -> new ApiError(409, refused.code(), refused.message()).reply(refused.edits());
             case Outcome.Unavailable later -> new ApiError(503, later.code(), later.message()).reply();
-            case Outcome.Committed committed -> {
-                yield Reply.json(200, out -> {
+            case Outcome.Committed committed ->
+                Reply.json(200, out -> {
                     out.writeStartObject();
                     out.writeStringField("transaction", committed.transaction());
                     out.writeStringField("stamp", committed.stamp());
@@ -137,7 +137,6 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
                     }
                     out.writeEndObject();
                 });
-            }
         });
     }
 

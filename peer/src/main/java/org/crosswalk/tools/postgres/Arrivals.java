@@ -55,9 +55,13 @@ final class Arrivals {
                 return;
             }
             for (Outbox.Batch batch : outbox.sentInThisRound()) {
-                feed.noteSent(
-                        batch.transaction(),
-                        Changes.inTurn(outbox.commits(batch.id())).map(change -> change.isFill() ? null : change));
+                Changes changes =
+                        Changes.inTurn(outbox.commits(batch.id())).map(change -> change.isFill() ? null : change);
+                if (batch.source() == Outbox.Source.FORGOTTEN) {
+                    feed.noteForgotten(changes);
+                } else {
+                    feed.noteSent(batch.transaction(), changes);
+                }
             }
         }
     }
@@ -101,12 +105,16 @@ final class Arrivals {
                 lanes.inbox.add(step);
             }
         }
-        endRound();
+        endRound(feed.pending().lastOwn());
         settle(List.copyOf(lanes.inbox.waiting().keySet()));
     }
 
-    private void endRound() throws SQLException {
-        session.run("UPDATE crosswalk.state SET event = ?, round = round + 1", feed.pass());
+    /** @param heard the number of the peer's last transaction of its own that PostgreSQL now has */
+    private void endRound(long heard) throws SQLException {
+        session.run(
+                "UPDATE crosswalk.state SET event = ?, round = round + 1, heard = greatest(heard, ?)",
+                feed.pass(),
+                heard);
         session.commit();
     }
 
@@ -208,6 +216,8 @@ final class Arrivals {
                 rows.scan(shared, "Giving ids to", reporter, placeholders::fill);
             }
         }
+        long heard = Outbox.numberOf(
+                PeerWriter.commitNothing(remote, UUID.randomUUID().toString()));
         feed.open(remote.client().lastEventId());
         try (Session other = new Session(database)) {
             PeerCopy copy = new PeerCopy(other, installation);
@@ -219,6 +229,6 @@ final class Arrivals {
             copy.update(feed.pending().latest());
             copy.writeDifferences(session, lanes, writer, reporter);
         }
-        endRound();
+        endRound(heard);
     }
 }

@@ -122,12 +122,14 @@ public record Attachment(Database database, Path network, String peer, Progress 
         RowWriter toDatabase = new RowWriter(session, installation, capture, heldCommits, remote);
         RateLimiter chores = RateLimiter.create(CHORES_A_SECOND);
         try (PeerFeed feed = new PeerFeed(remote, installation)) {
-            PeerWriter toPeer = new PeerWriter(remote, outbox, feed, List.of(lanes.heldArrivals(), lanes.inbox()));
+            List<Lane> waiting = List.of(lanes.heldArrivals(), lanes.inbox());
+            PeerWriter toPeer = new PeerWriter(remote, outbox, feed, waiting);
             Arrivals arrivals = new Arrivals(outbox, feed, lanes, toPeer, toDatabase);
             arrivals.resume();
             new PeerLosses(remote.client()).makeGood(outbox);
 
-            Sender sender = new Sender(outbox, toPeer, heldCommits, new OldNews(outbox, remote), reporter);
+            Sender sender =
+                    new Sender(outbox, toPeer, heldCommits, new OldNews(outbox, remote, feed, waiting), reporter);
             sender.send();
             new Sequences(session, installation, remote, heldCommits.all()).catchUp(reporter);
             for (boolean wasEqual = false; ; ) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,7 @@ final class Capture implements Lane {
             throws SQLException, IOException, InterruptedException {
         reporter.note(WAITING);
         session.run("UPDATE crosswalk.state SET lsn = NULL");
+        outbox.doubtAll();
         session.commit();
         slot.create(session);
         compare(source, EarlierInstallation.truncations(session, installation), reporter);
@@ -244,8 +246,8 @@ final class Capture implements Lane {
     }
 
     /**
-     * The log has an update that takes a row to another partition as a delete and then an insert. So are two statements, and therefore nothing
-     * but the partition may differ, and that may not be who the row is or whose.
+     * The log has an update that takes a row to another partition as a delete and then an insert. So are two statements, and therefore it must
+     * keep a generated id. Or else nothing but the partition may differ, and that may not be who the row is or whose.
      */
     private static boolean changesPartition(RowChange delete, RowChange insert) {
         SharedTable shared = insert.shared();
@@ -253,10 +255,17 @@ final class Capture implements Lane {
             return false;
         }
         RowChange move = insert.with(delete.before(), insert.after());
+        List<Integer> changed = move.changedColumns();
+        Predicate<Integer> isOfThePartition = i -> shared.columns().get(i).isPartitionKey();
+        boolean keepsItsId = shared.key().stream()
+                .anyMatch(i -> shared.columns().get(i).generator() != null
+                        && !shared.table().isByClock(i)
+                        && !changed.contains(i));
         return move.isMove()
-                && !move.changedColumns().containsAll(shared.key())
-                && move.changedColumns().stream()
-                        .allMatch(i -> shared.columns().get(i).isPartitionKey())
-                && move.newParents().isEmpty();
+                && !changed.containsAll(shared.key())
+                && (keepsItsId
+                        ? changed.stream().filter(shared.key()::contains).allMatch(isOfThePartition)
+                        : changed.stream().allMatch(isOfThePartition)
+                                && move.newParents().isEmpty());
     }
 }

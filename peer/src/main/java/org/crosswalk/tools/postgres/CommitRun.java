@@ -60,7 +60,9 @@ final class CommitRun {
         }
         var ofThePeer = new PeerRows(remote)
                 .find(translated.stream()
-                        .flatMap(changes -> Respelling.inDoubt(changes.list()).stream())
+                        .flatMap(changes -> Stream.concat(
+                                Respelling.inDoubt(changes.list()).stream(),
+                                changes.list().stream().filter(this::mayMeetARow)))
                         .map(RowChange::key)
                         .collect(Collectors.toSet()));
         List<List<Edit>> run = new ArrayList<>();
@@ -72,6 +74,11 @@ final class CommitRun {
             run.add(edits);
         }
         return post(List.copyOf(commits.keySet()), run);
+    }
+
+    private boolean mayMeetARow(RowChange change) {
+        return change.before() == null
+                && (!feed.isOpen() || feed.pending().keys().contains(change.key()));
     }
 
     /** Null if it has to be sent alone. */
@@ -100,9 +107,14 @@ final class CommitRun {
     }
 
     /** None if it has to be sent alone. */
-    private List<Edit> editsOf(Changes changes, Map<RowKey, List<Value>> ofThePeer) throws SQLException {
+    private List<Edit> editsOf(Changes changes, Map<RowKey, List<Value>> ofThePeer) throws SQLException, IOException {
         var spellings = new Respelling(outbox.session()).atThePeer(changes.list(), ofThePeer);
         Edits edits = new Edits(changes, outbox.installation(), spellings);
+        try {
+            edits.notePresent(ofThePeer, new PeerRows(remote));
+        } catch (Changes.ClashException _) {
+            return List.of();
+        }
         boolean isSure = edits.unfitValue().isEmpty() && Collections.disjoint(written, spellings.keySet());
         written.addAll(changes.keys());
         return isSure ? edits.list(terms.keysAsOf() != null) : List.of();

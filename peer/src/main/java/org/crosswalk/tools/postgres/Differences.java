@@ -18,8 +18,6 @@ final class Differences {
     /** The peer commits fewer than 2,048 rows in one turn. */
     private static final int ROWS_A_PART = 2_000;
 
-    private static final int SMALL_PARTS = 1_000;
-
     interface Reader {
         /** Its pieces follow each other, and mostly have one row each. */
         void read(List<Changes> part) throws SQLException, IOException, InterruptedException;
@@ -40,8 +38,8 @@ final class Differences {
     private final Pairing pairing;
     private final Reader reader;
     private final List<Changes> waiting = new ArrayList<>();
-    private int rowsOfAPart;
-    private boolean isInSmallParts;
+    private final int rowsOfAPart;
+
     private double room;
     private long done;
     private int parts;
@@ -55,9 +53,9 @@ final class Differences {
         rowsOfAPart = Math.min(ROWS_A_PART, installation.mostRows());
     }
 
-    /** For rows that need not show together. A peer holds a transaction whole, so one row then keeps few others back. */
+    /** For rows that need not show together.  */
     Differences inSmallParts() {
-        isInSmallParts = true;
+        room = rowsOfAPart - 1;
         return this;
     }
 
@@ -73,10 +71,7 @@ final class Differences {
             }
             reporter.progress(activity, 0, count);
         }
-        if (isInSmallParts) {
-            rowsOfAPart = Math.clamp(count / SMALL_PARTS, 1, rowsOfAPart);
-            room = rowsOfAPart - 1;
-        }
+
         long total = count;
         Runnable progress = () -> reporter.progress(activity, done, total);
         for (List<Pass> passes : List.of(

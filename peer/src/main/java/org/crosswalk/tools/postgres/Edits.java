@@ -73,12 +73,19 @@ final class Edits {
 
     /** Asks the peer which inserts meet a row, and which placeholders still lack their ids. */
     void lookUp(PeerRows rows) throws IOException {
-        List<RowChange> inDoubt = changes.stream()
+        notePresent(rows.find(Lists.transform(inDoubt(), RowChange::key)), rows);
+    }
+
+    private List<RowChange> inDoubt() {
+        return changes.stream()
                 .filter(change -> change.before() == null || change.isFill())
                 .toList();
-        var present = rows.find(Lists.transform(inDoubt, RowChange::key));
+    }
+
+    /** The same if the peer's rows have been read. */
+    void notePresent(Map<RowKey, List<Value>> present, PeerRows rows) throws IOException {
         taken.clear();
-        for (RowChange change : inDoubt) {
+        for (RowChange change : inDoubt()) {
             List<Value> row = present.get(change.key());
             if (change.isFill()
                     && (row == null

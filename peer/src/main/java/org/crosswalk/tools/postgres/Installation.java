@@ -26,7 +26,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
               shape text, lsn bigint, event text, round bigint DEFAULT 0, last_dropped text,
               sent_until timestamptz DEFAULT now(), arrived_until timestamptz DEFAULT now());
             ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false, ADD IF NOT EXISTS truncated bigint[] DEFAULT '{}',
-              ADD IF NOT EXISTS key_versions text[];
+              ADD IF NOT EXISTS key_versions text[], ADD IF NOT EXISTS heard bigint;
             CREATE TABLE IF NOT EXISTS crosswalk.set_aside (relation regclass, key text, transaction text, cells jsonb);
             CREATE TABLE IF NOT EXISTS crosswalk.outbox (id uuid PRIMARY KEY, batch bigserial, place text DEFAULT '',
               row_count integer, commits text, transaction text, sent bigint, round bigint, since timestamptz);
@@ -107,7 +107,9 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             throw new SQLException("another attach is running on this database", e.getSQLState(), e);
         }
         // Its ALTER TABLE would wait for a running pg_dump.
-        if (session.texts("SELECT to_regclass('crosswalk.inbox')").isEmpty()) {
+        if (session.texts(
+                        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'heard'")
+                .isEmpty()) {
             session.run(SCHEMA);
         }
         // A dump that is restored beside its original has that one's slot.

@@ -54,6 +54,13 @@ final class KeyTrail {
         }
     }
 
+    /** If a row of the base had this key and has not been seen to leave, the keys have been rewritten. */
+    void noteInserted(RowKey key) {
+        if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {
+            vacated.put(key.table(), key.values());
+        }
+    }
+
     void noteTruncated(String table) {
         truncated.add(table);
         noteUnknown(table);

@@ -1,6 +1,7 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -28,8 +29,10 @@ record Outbox(Session session, Installation installation) {
         /** One commit in the log, or a comparison of tables whose log is whole. */
         APPLICATIONS,
         FIRST_COPY,
-        /** A comparison without the log, as in a restored database. */
-        LOST_LOG
+        /** What was unsent or held when the log was lost, and the comparison after that. A restored database may have sent it before. */
+        LOST_LOG,
+        /** That part of such a batch which the peer has had already. */
+        FORGOTTEN
     }
 
     /**
@@ -67,7 +70,10 @@ record Outbox(Session session, Installation installation) {
 
     /** Whether this database has heard that the peer made this transaction of its own. */
     boolean knows(String transaction) throws SQLException {
-        return !session.texts("SELECT id FROM crosswalk.outbox WHERE transaction = ?", transaction)
+        return !session.texts(
+                                "SELECT 1 FROM crosswalk.state WHERE heard >= ? OR EXISTS (SELECT FROM crosswalk.outbox WHERE transaction = ?)",
+                                numberOf(transaction),
+                                transaction)
                         .isEmpty()
                 || session.texts("SELECT last_dropped FROM crosswalk.state").stream()
                         .anyMatch(last -> numberOf(transaction) <= numberOf(last));
@@ -125,20 +131,45 @@ record Outbox(Session session, Installation installation) {
                 .toList();
     }
 
-    /** Adds the two halves of a batch, in its place. */
-    List<Batch> split(Batch batch, List<Changes> commits) throws SQLException {
-        List<Batch> halves = new ArrayList<>();
-        for (List<Changes> half : Lists.partition(commits, Math.ceilDiv(commits.size(), 2))) {
+    /** Some of a batch. */
+    record Part(List<Changes> pieces, Source source) {}
+
+    /** Adds these in the place of a batch, but for the empty ones. */
+    List<Batch> split(Batch batch, List<Part> parts) throws SQLException {
+        List<Batch> batches = new ArrayList<>();
+        List<List<Object>> rows = new ArrayList<>();
+        for (Part part : Iterables.filter(parts, part -> !part.pieces.isEmpty())) {
+            String json = session.json(part.pieces);
+            int count =
+                    part.pieces.stream().mapToInt(piece -> piece.list().size()).sum();
             UUID id = UUID.randomUUID();
-            halves.add(new Batch(id, half.size(), batch.wasSent, batch.source, ""));
-            add(id, half, batch.source);
-            session.run(
-                    "UPDATE crosswalk.outbox SET (sent, batch, place) = (SELECT sent, batch, place || ? FROM crosswalk.outbox WHERE id = ?) WHERE id = ?",
-                    halves.size(),
-                    batch.id,
-                    id);
+            batches.add(new Batch(
+                    id,
+                    Math.max(count, (long) (json.length() / RowChange.CHARS_OF_A_ROW)),
+                    batch.wasSent,
+                    part.source,
+                    ""));
+            rows.add(List.of(
+                    id,
+                    count,
+                    json,
+                    part.source.name(),
+                    Strings.padStart(String.valueOf(rows.size()), 6, '0'),
+                    batch.id));
         }
-        return halves;
+        session.runEach("""
+                INSERT INTO crosswalk.outbox (id, row_count, commits, source, sent, batch, place)
+                SELECT ?, ?, ?, ?, sent, batch, place || ? FROM crosswalk.outbox WHERE id = ?""", rows);
+        return batches;
+    }
+
+    /** The database may be a restored one, whose held and unsent commits have been sent or corrected since. The held ones are the older. */
+    void doubtAll() throws SQLException {
+        session.run("""
+                WITH held AS (DELETE FROM crosswalk.held WHERE refused_by = 'the peer' RETURNING *)
+                INSERT INTO crosswalk.outbox (id, batch, row_count, commits)
+                SELECT id, (SELECT least(min(batch), 0) FROM crosswalk.outbox) - row_number() OVER (ORDER BY number DESC), 1, changes FROM held;
+                UPDATE crosswalk.outbox SET source = 'LOST_LOG' WHERE sent IS NULL AND source = 'APPLICATIONS'""");
     }
 
     void dropUnlessSent(UUID id) throws SQLException {

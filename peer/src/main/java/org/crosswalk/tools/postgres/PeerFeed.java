@@ -62,6 +62,13 @@ final class PeerFeed implements AutoCloseable {
         }
     }
 
+    void noteForgotten(Changes changes) throws IOException, InterruptedException {
+        if (stream != null) {
+            read();
+            pending.noteForgotten(changes, installation);
+        }
+    }
+
     /** Forgets what has been read, and gives the place after it. */
     String pass() {
         pending = noSteps(remote, installation);

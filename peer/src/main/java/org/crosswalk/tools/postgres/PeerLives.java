@@ -33,6 +33,9 @@ final class PeerLives {
         /** The last that it has had. */
         RowKey key;
 
+        /** It has come in one of the steps. */
+        boolean isNew;
+
         /** The last that a step has told. */
         private @Nullable List<Value> values;
 
@@ -88,8 +91,11 @@ final class PeerLives {
         comers.forEach((birth, some) -> {
             Set<Life> leavers = away.getOrDefault(birth, new HashSet<>());
             Map<RowKey, Life> pairs = pair(leavers, some);
-            some.forEach(row ->
-                    put(step, pairs.get(row.key()) instanceof Life life ? life : begin(row), row.key(), row.values()));
+            for (PeerChanges.Row row : some) {
+                Life life = pairs.get(row.key()) instanceof Life moved ? moved : begin(row);
+                life.isNew |= !pairs.containsKey(row.key());
+                put(step, life, row.key(), row.values());
+            }
         });
     }
 

@@ -89,6 +89,15 @@ final class PeerWriter {
         noteSent(id, Crossing.ofCommit(commit, arrivals), transaction);
     }
 
+    /** For changes that a restored database had sent before. */
+    Optional<String> noteForgotten(UUID id, Changes changes) throws SQLException, IOException, InterruptedException {
+        Crossing crossing = Crossing.ofCommit(changes, arrivals);
+        outbox.markSent(id, crossing.onward(), Outbox.NO_TRANSACTION);
+        feed.noteForgotten(crossing.onward());
+        crossing.conclude();
+        return Optional.empty();
+    }
+
     private void noteSent(UUID id, Crossing crossing, String transaction) throws SQLException {
         outbox.markSent(id, crossing.onward(), transaction);
         feed.noteSent(transaction, crossing.onward());

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ final class PendingSteps {
     /** The first step that names each of the peer's own transactions, by their numbers. */
     private final NavigableMap<Long, Integer> ownSteps = new TreeMap<>();
 
+    private final Set<PeerLives.Life> recalled = new HashSet<>();
+    private @Nullable ForgottenSteps forgotten;
     private double weight;
 
     PendingSteps(String peer, int mostRows) {
@@ -58,6 +61,44 @@ final class PendingSteps {
 
     void noteSent(String transaction, Changes commit) {
         sent.add(transaction, commit);
+    }
+
+    /** For changes that a restored database had sent before. */
+    void noteForgotten(Changes changes, Installation installation) {
+        ForgottenSteps.Match match = forgotten().match(changes, installation, key -> key);
+        sent.add(Outbox.NO_TRANSACTION, changes);
+        for (RowChange change : changes.list()) {
+            if (change.before() == null
+                    && match.lifeOf(change) instanceof PeerLives.Life life
+                    && sent.at(change.key()) instanceof SentRows.Row row) {
+                row.life = life;
+                recalled.add(life);
+            }
+        }
+    }
+
+    ForgottenSteps forgotten() {
+        if (forgotten == null) {
+            forgotten = new ForgottenSteps(this, lives);
+        }
+        return forgotten;
+    }
+
+    List<String> transactionsOf(int step) {
+        return transactions.get(step);
+    }
+
+    boolean isOwnButNotSent(int step) {
+        return transactions.get(step).stream().anyMatch(name -> name.startsWith(origin) && !sent.has(name));
+    }
+
+    boolean isForgottenInsert(PeerLives.Life life) {
+        return life.isNew && isOwnButNotSent(life.states.firstKey()) && !recalled.contains(life);
+    }
+
+    /** The number of the peer's latest transaction of its own among them, or 0. */
+    long lastOwn() {
+        return ownSteps.isEmpty() ? 0 : ownSteps.lastKey();
     }
 
     boolean isEmpty() {
@@ -110,7 +151,7 @@ final class PendingSteps {
     }
 
     /** Of the row that has this key in PostgreSQL. Null if no step tells of it. */
-    private PeerLives.@Nullable Life lifeOf(RowKey key) {
+    PeerLives.@Nullable Life lifeOf(RowKey key) {
         return sent.at(key) instanceof SentRows.Row row ? lifeOf(row) : lives.at(key, -1);
     }
 
@@ -118,7 +159,7 @@ final class PendingSteps {
     private PeerLives.@Nullable Life lifeOf(SentRows.Row row) {
         for (int i = row.placings.size() - 1; i >= 0; i--) {
             SentRows.Placing placing = row.placings.get(i);
-            if (i == 0 && row.hasFreshKey && insertedBefore(placing) instanceof PeerLives.Life life) {
+            if (i == 0 && row.life instanceof PeerLives.Life life) {
                 return life;
             }
             if ((ownSteps.containsKey(Outbox.numberOf(placing.transaction())) || (i == 0 && row.firstKey == null))
@@ -127,20 +168,6 @@ final class PendingSteps {
             }
         }
         return row.firstKey == null ? null : lives.at(row.firstKey, -1);
-    }
-
-    /** A restored database has inserts that are not sent again. Each is of the row that a forgotten transaction has put under its key. */
-    private PeerLives.@Nullable Life insertedBefore(SentRows.Placing insert) {
-        if (ownSteps.get(Outbox.numberOf(insert.transaction())) instanceof Integer step
-                && lives.at(insert.key(), step) instanceof PeerLives.Life holder
-                && holder.states.containsKey(step)) {
-            return null;
-        }
-        return lives.at(insert.key(), -1) instanceof PeerLives.Life first
-                        && transactions.get(first.states.firstKey()).stream()
-                                .anyMatch(name -> name.startsWith(origin) && !sent.has(name))
-                ? first
-                : null;
     }
 
     /** The step that shows a transaction, or else the last one that can have come before it. */

@@ -88,9 +88,13 @@ final class Reporter implements AutoCloseable {
         progress.note(message);
     }
 
-    void progress(String activity, long rows, long total) {
+    void noteMove() {
         problem = null;
         lastMoveNs = System.nanoTime();
+    }
+
+    void progress(String activity, long rows, long total) {
+        noteMove();
         if (total >= ROWS_WORTH_A_BAR) {
             String bar = "#".repeat((int) (BAR_WIDTH * Math.min(rows, total) / total));
             progress.show("[" + Strings.padEnd(bar, BAR_WIDTH, '.') + "] " + activity, rows, total);

@@ -1,6 +1,6 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.crosswalk.host.client.ApiException;
 
 /** Commits the outbox at the peer, in order. */
@@ -38,23 +39,10 @@ final class Sender {
     void send() throws SQLException, IOException, InterruptedException {
         List<Outbox.Batch> batches = outbox.unsent();
         long total = batches.stream().mapToLong(Outbox.Batch::weight).sum();
-        long done = 0;
         if (outbox.isInParts()) {
             writer.beginParts();
         }
-        for (var rest = Iterators.peekingIterator(batches.iterator()); rest.hasNext(); ) {
-            Deque<Outbox.Batch> some = new ArrayDeque<>(List.of(rest.next()));
-            long weight = some.element().weight();
-            while (rest.hasNext()
-                    && some.size() < CommitRun.MOST_COMMITS
-                    && weight + rest.peek().weight() <= CommitRun.MOST_WEIGHT) {
-                weight += rest.peek().weight();
-                some.add(rest.next());
-            }
-            sendAll(some);
-            done += weight;
-            reporter.progress("Sending to the peer", done, total);
-        }
+        sendInRuns(batches, done -> reporter.progress("Sending to the peer", done, total));
         boolean isInParts = outbox.isInParts();
         if (isInParts || holds.isDue()) {
             holds.retry(writer::sendWhole);
@@ -63,6 +51,24 @@ final class Sender {
             writer.endParts();
             outbox.setInParts(false);
             outbox.session().commit();
+        }
+    }
+
+    private void sendInRuns(List<Outbox.Batch> batches, LongConsumer progress)
+            throws SQLException, IOException, InterruptedException {
+        long done = 0;
+        for (Deque<Outbox.Batch> rest = new ArrayDeque<>(batches); !rest.isEmpty(); ) {
+            Deque<Outbox.Batch> some = new ArrayDeque<>(List.of(rest.remove()));
+            long weight = some.element().weight();
+            while (!rest.isEmpty()
+                    && some.size() < CommitRun.MOST_COMMITS
+                    && weight + rest.element().weight() <= CommitRun.MOST_WEIGHT) {
+                weight += rest.element().weight();
+                some.add(rest.remove());
+            }
+            sendAll(some);
+            done += weight;
+            progress.accept(done);
         }
     }
 
@@ -109,7 +115,10 @@ final class Sender {
         SequencedMap<UUID, Changes> plain = new LinkedHashMap<>();
         for (Outbox.Batch batch : batches) {
             Changes changes = Changes.inTurn(commits.apply(batch));
-            if (batch.wasSent() || oldNews.mayBeIn(batch) || !holds.isClearOf(changes)) {
+            if (batch.wasSent()
+                    || isToGoRowByRow(batch, commits.apply(batch))
+                    || oldNews.mayBeIn(batch)
+                    || !holds.isClearOf(changes)) {
                 break;
             }
             plain.put(batch.id(), changes);
@@ -117,8 +126,33 @@ final class Sender {
         return plain;
     }
 
+    /** A first copy is no commit of anybody's. A peer holds a transaction whole, so a row that clashes would take the others along. */
+    private static boolean isToGoRowByRow(Outbox.Batch batch, List<Changes> pieces) {
+        return batch.source() == Outbox.Source.FIRST_COPY && pieces.size() > 1;
+    }
+
+    private void send(Outbox.Batch batch, List<Changes> pieces) throws SQLException, IOException, InterruptedException {
+        List<Outbox.Part> parts;
+        if (batch.source() == Outbox.Source.LOST_LOG) {
+            parts = oldNews.sort(pieces, batch.id());
+        } else if (isToGoRowByRow(batch, pieces)) {
+            Changes news = oldNews.leftOutOf(Changes.inTurn(pieces), batch);
+            parts = pieces.stream()
+                    .filter(news::touches)
+                    .map(piece -> new Outbox.Part(List.of(piece), batch.source()))
+                    .toList();
+        } else {
+            parts = sendOrHalve(batch, pieces);
+        }
+        List<Outbox.Batch> successors = outbox.split(batch, parts);
+        outbox.dropUnlessSent(batch.id());
+        outbox.session().commit();
+        sendInRuns(successors, _ -> reporter.noteMove());
+    }
+
     /** One that is sent again is older than the holds, and so replaces none of their values. */
-    private void send(Outbox.Batch batch, List<Changes> stored) throws SQLException, IOException, InterruptedException {
+    private List<Outbox.Part> sendOrHalve(Outbox.Batch batch, List<Changes> stored)
+            throws SQLException, IOException, InterruptedException {
         UUID id = batch.id();
         List<Changes> commits = stored;
         boolean isSettled;
@@ -127,7 +161,11 @@ final class Sender {
                             && writer.enter(id, oldNews.leftOutOf(Changes.inTurn(commits), batch))
                                     .isEmpty())
                     || holds.settle(
-                            id, commits, (_, changes) -> writer.send(id, changes, oldNews.leftOutOf(changes, batch)));
+                            id,
+                            commits,
+                            batch.source() == Outbox.Source.FORGOTTEN
+                                    ? writer::noteForgotten
+                                    : (_, changes) -> writer.send(id, changes, oldNews.leftOutOf(changes, batch)));
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;
@@ -139,11 +177,10 @@ final class Sender {
             }
             isSettled = commits.size() == 1 && holds.settle(id, commits, writer::sendWhole);
         }
-        List<Outbox.Batch> halves = isSettled ? List.of() : outbox.split(batch, commits);
-        outbox.dropUnlessSent(id);
-        outbox.session().commit();
-        for (Outbox.Batch half : halves) {
-            send(half, outbox.commits(half.id()));
-        }
+        return isSettled
+                ? List.of()
+                : Lists.transform(
+                        Lists.partition(commits, Math.ceilDiv(commits.size(), 2)),
+                        half -> new Outbox.Part(half, batch.source()));
     }
 }

@@ -20,8 +20,8 @@ final class SentRows {
         /** Null if one of these commits has inserted it. */
         final @Nullable RowKey firstKey;
 
-        /** It was inserted under a key that none of these commits had used. */
-        boolean hasFreshKey;
+        /** Of an insert that a restored database had sent before. */
+        PeerLives.@Nullable Life life;
 
         /** Its insert and its moves. */
         final List<Placing> placings = new ArrayList<>(0);
@@ -74,7 +74,6 @@ final class SentRows {
             if (row == null) {
                 row = new Row(change);
                 rows.add(row);
-                row.hasFreshKey = !byKey.containsKey(change.key()) && !commit.vacates(change.key());
             }
             row.lastTransaction = transaction;
             row.isDeleted = change.after() == null;

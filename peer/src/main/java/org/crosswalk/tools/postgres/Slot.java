@@ -250,13 +250,15 @@ final class Slot implements AutoCloseable {
                         trail.noteUnknown(relation.shared().table().name());
                     }
                 }
-                case 'U', 'D' -> {
+                case 'I', 'U', 'D' -> {
                     if (!isOwn
                             && relations.get(message.getInt()) instanceof Relation relation
                             && relation.tellsKeys()) {
                         Write write = readWrite(kind, message, relation);
                         if (write.oldKey() instanceof RowKey key && !key.equals(write.newKey())) {
                             trail.noteLeft(key, write.newKey());
+                        } else if (write.oldKey() == null) {
+                            trail.noteInserted(Objects.requireNonNull(write.newKey()));
                         }
                     }
                 }

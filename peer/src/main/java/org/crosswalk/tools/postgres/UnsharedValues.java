@@ -81,17 +81,23 @@ final class UnsharedValues {
         return !unseen.isEmpty();
     }
 
-    /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too. */
+    /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too. So is a row
+     * whose place one with the same values takes, since its author may have meant no change. */
     void save(SharedTable shared, List<RowChange> changes, boolean isCompared) throws SQLException, IOException {
         List<RowChange> removals =
                 changes.stream().filter(change -> change.after() == null).toList();
         if (removals.isEmpty() || !columns.containsKey(shared.oid())) {
             return;
         }
+        Set<List<Value>> entered = changes.stream()
+                .filter(change -> change.before() == null)
+                .map(change -> Objects.requireNonNull(change.after()))
+                .collect(Collectors.toSet());
         boolean mayBeHeld = remote.client().status().held() > 0;
         for (RowChange removal : removals) {
             Set<String> inserts = mayBeHeld ? inserts(removal, true) : Set.of();
-            for (String insert : inserts.isEmpty() && isCompared ? Set.of("") : inserts) {
+            for (String insert :
+                    inserts.isEmpty() && (isCompared || entered.contains(removal.before())) ? Set.of("") : inserts) {
                 session.run(
                         "INSERT INTO crosswalk.set_aside SELECT ?::oid, ?, ?, to_jsonb(t.*) FROM %s t JOIN %s ON %s"
                                 .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()),

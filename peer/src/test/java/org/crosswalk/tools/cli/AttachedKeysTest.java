@@ -420,7 +420,6 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("the peer makes no step of a delete and an insert that change no value")
     void aLaterRowWithTheSameValuesGetsNoUnsharedColumns() throws Exception {
         south("INSERT INTO guest (number) VALUES ('S1')");
         attach("north");
@@ -429,7 +428,8 @@ class AttachedKeysTest extends WithLikeCampuses {
         south("DELETE FROM guest; INSERT INTO guest (number) VALUES ('S1'), ('S2')");
 
         awaitRows("north", "SELECT count(*) FROM guest", "2");
-        assertThat(north("SELECT count(remark) FROM guest")).isEqualTo("0");
+        assertThat(north("SELECT count(remark) FROM guest; SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
+                .isEqualTo("0\nof the first");
     }
 
     @Test
@@ -492,7 +492,6 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("only the differences of a restored database are checked against the peer's history")
     void aRestoredHoldReplacesNoLaterValue() throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('G1', 'first')");
         attach("north");
@@ -510,5 +509,11 @@ class AttachedKeysTest extends WithLikeCampuses {
 
         awaitHeld(0);
         assertThat(registry.rows("north", "SELECT name FROM guest")).containsExactly("third");
+    }
+
+    @Test
+    void aRowThatChangesItsPartitionAndAValueIsKnownByItsId() throws Exception {
+        north("ALTER TABLE visit ALTER guest SET DEFAULT gen_random_uuid()");
+        moveToAnotherPartition("term = 2, name = 'Ann'");
     }
 }

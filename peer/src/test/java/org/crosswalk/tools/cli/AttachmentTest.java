@@ -3,7 +3,6 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachmentTest extends WithTwoDatabases {
     private static final String GUESTS = "SELECT * FROM guest ORDER BY id";
@@ -165,7 +164,6 @@ class AttachmentTest extends WithTwoDatabases {
     }
 
     @Test
-    @ExpectedToFail("a first copy has a thousand transactions, each of which is held whole")
     void aClashTakesNoOtherRowOfALargeFirstCopyAway() throws Exception {
         clashAfterAFirstCopyOf(2_000);
 

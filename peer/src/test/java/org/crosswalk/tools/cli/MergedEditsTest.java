@@ -10,6 +10,8 @@ import java.util.List;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North ranks south above itself, and east as itself. A client of north's says with {@code or_merge} what it had read. */
@@ -87,12 +89,16 @@ class MergedEditsTest extends WithRegistry {
         assertThat(registry.rows("south", "SELECT * FROM exam")).isEmpty();
     }
 
-    @Test
-    void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"%s; %s", "BEGIN; %s; %s; COMMIT", "%s\n%s"})
+    void aLaterRowWithTheSameValuesIsNotTheOneThatWasRead(String turns) throws IOException {
         registry.commit("south", "INSERT INTO exam VALUES (1, 5, 'A'), (2, 5, 'A')");
         String read = client("north").lastEventId().replaceFirst(".*-", "");
-        registry.commit("south", "DELETE FROM exam WHERE id = 1");
-        registry.commit("south", "INSERT INTO exam VALUES (1, 5, 'A'); UPDATE exam SET grade = 6 WHERE id = 2");
+        turns.formatted(
+                        "DELETE FROM exam WHERE id = 1",
+                        "INSERT INTO exam VALUES (1, 5, 'A'); UPDATE exam SET grade = 6 WHERE id = 2")
+                .lines()
+                .forEach(statements -> registry.commit("south", statements));
         String delete =
                 "{'keys_as_of': %s, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %2$d}, 'row': {}}, {'op': 'delete', 'table': 'exam', 'key': {'id': %2$d}}]}";
 
@@ -116,6 +122,16 @@ class MergedEditsTest extends WithRegistry {
             registry.ok("wait");
             assertThat(exams()).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail("values cannot tell two rows apart that have the same ones")
+    void aLaterRowWithTheSameValuesIsNotRecognisedByThem() {
+        registry.commit(
+                "south", "INSERT INTO exam VALUES (1, 5, 'A'); DELETE FROM exam; INSERT INTO exam VALUES (1, 5, 'A')");
+        assertThatThrownBy(() ->
+                        commit(1, "{}, 'recognised_by': {'grade': 5, 'room': 'A'}", "'op': 'delete', 'key': {'id': 1}"))
+                .hasMessageContaining("has been deleted");
     }
 
     @Test

@@ -30,12 +30,26 @@ record RowAddress(Rel rel, List<Value> key) {
                 stays ? 0 : birth(after));
     }
 
-    /** Whether a row has moved into or out of the place of another, which readers are told even if the two have the same values. */
+    /** Whether a row has moved into or out of the place of another, or been entered there, which readers are told even if the two have the same values. */
     static boolean isPassedOn(@Nullable Image before, @Nullable Image after) {
         return before != null
                 && after != null
-                && (before.support().is(Claim.MOVED) || after.support().is(Claim.MOVED))
+                && (before.support().is(Claim.MOVED)
+                        || after.support().is(Claim.MOVED)
+                        || isEnteredAgain(before, after))
                 && !isOneRow(before, after);
+    }
+
+    /** A row that many give, as exams give their course, stays the same while they come and go. */
+    private static boolean isEnteredAgain(Image before, Image after) {
+        Tau old = before.life().birth();
+        Tau now = after.life().birth();
+        return now.isAfter(old)
+                && now.origin() == old.origin()
+                && !now.isEdition()
+                && !now.isOld()
+                && before.support().member().isNone()
+                && after.support().member().isNone();
     }
 
     /** A ghost among its parts may only have left it an id. */
