@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.definition.NetworkReader;
@@ -58,7 +57,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
             throw new IOException(database + ": " + e.getMessage(), e);
         }
         progress.note("Detached " + database + ".");
-        var _ = PeerWriter.commitNothing(remote, UUID.randomUUID().toString());
+        Reattachment.noteDetached(remote);
         var _ = remote.client().send("DELETE", "/v1/attachment", new byte[0]);
     }
 

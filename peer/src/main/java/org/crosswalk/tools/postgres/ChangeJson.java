@@ -60,6 +60,9 @@ final class ChangeJson {
             }
             out.writeEndObject();
         }
+        if (!change.isUpdate() && change.birth() != null) {
+            out.writeStringField("birth", change.birth());
+        }
         write(out, "before", table, change.before());
         write(out, "after", table, change.after());
         out.writeEndObject();
@@ -92,7 +95,10 @@ final class ChangeJson {
                                     .asText(change.path("table").asText()))
                             instanceof SharedTable shared) {
                         changes.add(new RowChange(
-                                shared, stored(shared, change, "before"), stored(shared, change, "after")));
+                                shared,
+                                stored(shared, change, "before"),
+                                stored(shared, change, "after"),
+                                change.path("birth").textValue()));
                         if (stored(shared, change, "former_key") instanceof List<Value> former
                                 && changes.getLast().newKey() instanceof RowKey key) {
                             formerKeys.put(key, shared.keyOf(former));

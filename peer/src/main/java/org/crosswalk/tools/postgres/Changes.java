@@ -59,7 +59,14 @@ final class Changes {
                 if (earlier != null) {
                     all.byOldKey.remove(earlier.oldKey());
                 }
-                joined.add(earlier == null ? change : earlier.then(change));
+                if (earlier == null
+                        && all.byOldKey.get(change.newKey()) instanceof RowChange delete
+                        && change.undoes(delete)) {
+                    all.byOldKey.remove(delete.key());
+                    joined.add(delete.with(delete.before(), change.after()));
+                } else {
+                    joined.add(earlier == null ? change : earlier.then(change));
+                }
             }
             joined.forEach(all::add);
         }

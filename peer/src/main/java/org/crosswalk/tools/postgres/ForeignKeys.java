@@ -1,12 +1,17 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
@@ -19,7 +24,7 @@ final class ForeignKeys {
               coalesce(pg_partition_root(confrelid)::oid, confrelid), confrelid::regclass,
               array_agg(quote_ident(c.attname) ORDER BY place), array_agg(quote_ident(p.attname) ORDER BY place), bool_and(confmatchtype = 'f'),
               bool_and(confupdtype = 'c' AND NOT EXISTS (SELECT FROM pg_constraint o WHERE o.contype = 'f' AND o.oid <> k.oid AND o.conparentid = 0
-                AND (o.confrelid = k.conrelid AND o.confkey && k.conkey OR o.conrelid = k.conrelid AND o.conkey && k.conkey)))
+                AND o.conrelid = k.conrelid AND o.conkey && k.conkey))
             FROM pg_constraint k CROSS JOIN unnest(conkey, confkey) WITH ORDINALITY u (child, parent, place)
               JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, child)
               JOIN pg_attribute p ON (p.attrelid, p.attnum) = (confrelid, parent)
@@ -52,6 +57,13 @@ final class ForeignKeys {
 
     /** @param cascades it says ON UPDATE CASCADE, and no other foreign key has the child's columns */
     private record Rule(String name, End child, End parent, boolean isMatchFull, boolean cascades) {
+        /** As a rule between its children and their grandparents. */
+        Rule through(Rule above) {
+            List<String> columns =
+                    Lists.transform(above.child.columns, column -> child.columns.get(parent.columns.indexOf(column)));
+            return new Rule(name, new End(child.shared, child.table, columns), above.parent, isMatchFull, cascades);
+        }
+
         /** Whether an arrival says what becomes of the children. */
         boolean isShared() {
             return child.shared() != null
@@ -61,6 +73,9 @@ final class ForeignKeys {
 
     private final Session session;
     private final List<Rule> rules = new ArrayList<>();
+
+    /** All of the database's, by their parents' tables. */
+    private final ListMultimap<String, Rule> byParent = ArrayListMultimap.create();
 
     ForeignKeys(Session session, Installation installation) throws SQLException {
         this.session = session;
@@ -76,8 +91,10 @@ final class ForeignKeys {
                 throw new IllegalArgumentException("the foreign key " + row.getString(1) + " refers to a column of "
                         + parent.table() + " that the peer lacks");
             }
+            Rule rule = new Rule(row.getString(1), child, parent, row.getBoolean(8), row.getBoolean(9));
+            byParent.put(parent.table(), rule);
             if (child.shared() != null || parent.shared() != null) {
-                rules.add(new Rule(row.getString(1), child, parent, row.getBoolean(8), row.getBoolean(9)));
+                rules.add(rule);
             }
         });
     }
@@ -87,6 +104,7 @@ final class ForeignKeys {
             if (!rule.isShared() && rule.parent().shared() instanceof SharedTable parent) {
                 keepWithTheirParents(
                         rule,
+                        Set.of(),
                         parent,
                         rule.parent()
                                 .altering(parent, written)
@@ -118,11 +136,20 @@ final class ForeignKeys {
     }
 
     /** Children that the peer does not know follow their parent to a new key if the rule says so. They never stay for another row that takes its key. */
-    private void keepWithTheirParents(Rule rule, SharedTable parent, List<RowChange> leavers) throws SQLException {
+    private void keepWithTheirParents(Rule rule, Set<String> way, SharedTable parent, List<RowChange> leavers)
+            throws SQLException {
         List<Integer> positions = rule.parent().positions(parent);
+        List<Rule> further = byParent.get(rule.child().table()).stream()
+                .filter(next -> !Collections.disjoint(
+                        next.parent().columns(), rule.child().columns()))
+                .toList();
         boolean follows = rule.cascades()
+                && !way.contains(rule.name())
                 && (rule.child().shared() == null
-                        || rule.child().positions(rule.child().shared()).isEmpty());
+                        || rule.child().positions(rule.child().shared()).isEmpty())
+                && further.stream()
+                        .allMatch(next ->
+                                next.parent().columns().containsAll(rule.child().columns()));
         List<List<Value>> left = new ArrayList<>();
         List<List<Value>> moves = new ArrayList<>();
         for (RowChange change : leavers) {
@@ -156,6 +183,13 @@ final class ForeignKeys {
                                 Pairing.each(positions, i -> "v." + SharedTable.newName(i)),
                                 parent.given(positions, positions),
                                 isChild));
+        for (Rule next : moves.isEmpty() ? List.<Rule>of() : further) {
+            keepWithTheirParents(
+                    next.through(rule),
+                    Sets.union(way, Set.of(rule.name())),
+                    parent,
+                    leavers.stream().filter(RowChange::isUpdate).toList());
+        }
     }
 
     private void check(Rule rule, String joined, List<List<Value>> rows) throws SQLException {

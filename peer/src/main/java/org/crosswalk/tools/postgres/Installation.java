@@ -28,6 +28,9 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false, ADD IF NOT EXISTS truncated bigint[] DEFAULT '{}',
               ADD IF NOT EXISTS key_versions text[], ADD IF NOT EXISTS heard bigint;
             CREATE TABLE IF NOT EXISTS crosswalk.set_aside (relation regclass, key text, transaction text, cells jsonb);
+            ALTER TABLE crosswalk.set_aside ADD IF NOT EXISTS names jsonb;
+            CREATE TABLE IF NOT EXISTS crosswalk.deleted (relation regclass, key text, birth text, cells jsonb, names jsonb, since timestamptz DEFAULT now());
+            CREATE INDEX IF NOT EXISTS deleted_key ON crosswalk.deleted USING hash (key);
             CREATE TABLE IF NOT EXISTS crosswalk.outbox (id uuid PRIMARY KEY, batch bigserial, place text DEFAULT '',
               row_count integer, commits text, transaction text, sent bigint, round bigint, since timestamptz);
             CREATE INDEX IF NOT EXISTS outbox_unsent ON crosswalk.outbox (batch) WHERE transaction IS NULL;
@@ -107,9 +110,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             throw new SQLException("another attach is running on this database", e.getSQLState(), e);
         }
         // Its ALTER TABLE would wait for a running pg_dump.
-        if (session.texts(
-                        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'heard'")
-                .isEmpty()) {
+        if (session.texts("SELECT to_regclass('crosswalk.deleted')").isEmpty()) {
             session.run(SCHEMA);
         }
         // A dump that is restored beside its original has that one's slot.

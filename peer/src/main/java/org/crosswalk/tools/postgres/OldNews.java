@@ -4,12 +4,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
@@ -17,36 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells what the applications have written from what only looks so in a comparison. A restored database has commits that were sent after its
- * copy was taken. One that is attached again has all that it once got from the peer.
+ * copy was taken.
  */
 final class OldNews {
     private final Outbox outbox;
     private final PeerRows peer;
     private final PeerFeed feed;
     private final List<Lane> arrivals;
-    private final boolean wasAttachedBefore;
 
-    /** The peer's log remembers the ids of requests, also after a lost disk. All installations use one id, each just after its own. */
     OldNews(Outbox outbox, RemoteTables remote, PeerFeed feed, List<Lane> arrivals) throws IOException {
         this.feed = feed;
         this.arrivals = arrivals;
         this.outbox = outbox;
         peer = new PeerRows(remote);
-        long own = Outbox.numberOf(PeerWriter.commitNothing(
-                remote, "attached PostgreSQL " + outbox.installation().ownMark()));
-        wasAttachedBefore = Outbox.numberOf(PeerWriter.commitNothing(remote, "attached PostgreSQL")) < own;
-    }
-
-    boolean mayBeIn(Outbox.Batch batch) {
-        return batch.source() == Outbox.Source.FIRST_COPY
-                ? wasAttachedBefore
-                : batch.source() != Outbox.Source.APPLICATIONS;
-    }
-
-    Changes leftOutOf(Changes changes, Outbox.Batch batch) throws SQLException, IOException {
-        return batch.source() == Outbox.Source.FIRST_COPY && wasAttachedBefore
-                ? writtenWhileDetached(changes, batch.id())
-                : changes;
     }
 
     /** What the peer has had of a batch from a lost log, and then what it has not. Only that is sent, or held. */
@@ -57,10 +41,16 @@ final class OldNews {
         List<RowChange> all = match.changes().list();
         List<RowChange> outdated = new ArrayList<>();
         List<RowChange> old = new ArrayList<>();
+        Set<RowKey> newRows = new HashSet<>();
+        all.sort(outbox.installation().parentsFirst());
         for (RowChange change : all) {
-            old.add(change.with(
-                    change.before(),
-                    asSent(change, match.lifeOf(change) != null, forgottenOf(change, match.lifeOf(change)), outdated)));
+            PeerLives.Life life = match.lifeOf(change);
+            boolean isOfANewRow = change.before() == null && !Collections.disjoint(newRows, change.newParents());
+            List<Value> sent = isOfANewRow ? null : asSent(change, life != null, forgottenOf(change, life), outdated);
+            old.add(change.with(change.before(), sent));
+            if (change.before() == null && sent == null) {
+                newRows.add(change.key());
+            }
         }
         // A row that is in the way of one whose move has been sent must have left too.
         for (boolean isClear = false; !isClear; ) {
@@ -74,7 +64,7 @@ final class OldNews {
                 }
             }
         }
-        keep(outdated, id);
+        outbox.noteOutdated(id, outdated);
         List<RowChange> news = Streams.zip(
                         old.stream(), all.stream(), (sent, change) -> change.with(sent.after(), change.after()))
                 .toList();
@@ -103,7 +93,8 @@ final class OldNews {
     private List<RowChange> forgottenOf(RowChange change, PeerLives.@Nullable Life life)
             throws SQLException, IOException {
         if (life == null) {
-            return feed.isOpen() && change.before() != null
+            boolean isAnothers = feed.pending().lifeOf(change.key()) instanceof PeerLives.Life other && other.isNew;
+            return feed.isOpen() && (change.before() != null || isAnothers)
                     ? List.of()
                     : forgottenAt(Objects.requireNonNullElse(change.newKey(), change.key()));
         }
@@ -180,54 +171,8 @@ final class OldNews {
                 : SharedTable.withCells(row, change.shared().key(), after);
     }
 
-    /** An application may have written a former value again, so what is taken for outdated is listed as orphaned. */
-    private Changes writtenWhileDetached(Changes changes, UUID id) throws SQLException, IOException {
-        var present = peer.find(changes.keys());
-        List<RowChange> news = new ArrayList<>();
-        List<RowChange> outdated = new ArrayList<>();
-        for (RowChange change : changes.list()) {
-            SharedTable shared = change.shared();
-            List<Value> own = Objects.requireNonNull(change.after());
-            if (present.get(change.key()) instanceof List<Value> there
-                    && shared.naming().mayBeOne(own, there)) {
-                List<Value> row = new Respelling(outbox.session()).asIn(there, shared, own);
-                List<Integer> different = shared.all().stream()
-                        .filter(i ->
-                                row.get(i).isReal() && !Placeholders.mayShowAs(shared, i, there.get(i), row.get(i)))
-                        .toList();
-                List<RowChange> history = different.isEmpty() ? List.of() : historyOf(change);
-                List<Value> merged = SharedTable.withCells(
-                        there,
-                        different.stream().filter(i -> !gave(history, i, row)).toList(),
-                        row);
-                news.add(change.with(there, merged));
-                outdated.add(change.with(merged, SharedTable.withCells(merged, different, row)));
-            } else {
-                List<RowChange> history = historyOf(change);
-                (shared.all().stream().allMatch(i -> !own.get(i).isReal() || gave(history, i, own)) ? outdated : news)
-                        .add(change);
-            }
-        }
-        keep(outdated, id);
-        // An edit has seen a stand-in, and no placeholder.
-        return Changes.of(news)
-                .map(change -> change.isEmpty()
-                        ? null
-                        : change.with(
-                                Placeholders.withStandIns(change.shared(), change.before(), null),
-                                Placeholders.withStandIns(change.shared(), change.after(), null)));
-    }
-
-    private void keep(List<RowChange> outdated, UUID batch) throws SQLException {
-        var _ = outbox.orphan(UUID.nameUUIDFromBytes(batch.toString().getBytes(StandardCharsets.UTF_8)), outdated);
-    }
-
-    private List<RowChange> historyOf(RowChange change) throws IOException {
-        return Lists.transform(peer.history(change.shared(), change.key()), PeerRows.Past::change);
-    }
-
     /** Whether one of these changes has given a column the value that it has in this row. */
-    private static boolean gave(List<RowChange> history, int column, List<Value> row) {
+    static boolean gave(List<RowChange> history, int column, List<Value> row) {
         return history.stream()
                 .anyMatch(past -> past.after() != null
                         && Placeholders.mayShowAs(

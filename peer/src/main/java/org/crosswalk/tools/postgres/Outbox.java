@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,11 @@ record Outbox(Session session, Installation installation) {
         /** What was unsent or held when the log was lost, and the comparison after that. A restored database may have sent it before. */
         LOST_LOG,
         /** That part of such a batch which the peer has had already. */
-        FORGOTTEN
+        FORGOTTEN;
+
+        boolean mayHaveBeenSent() {
+            return this == LOST_LOG || this == FORGOTTEN;
+        }
     }
 
     /**
@@ -238,6 +243,11 @@ record Outbox(Session session, Installation installation) {
                     session.storable(ChangeJson.write(List.of(kept))));
         }
         return !kept.isEmpty();
+    }
+
+    /** Lists what is left out of a batch as orphaned. */
+    void noteOutdated(UUID batch, List<RowChange> changes) throws SQLException {
+        var _ = orphan(UUID.nameUUIDFromBytes(batch.toString().getBytes(StandardCharsets.UTF_8)), changes);
     }
 
     void dropOrphans(UUID id) throws SQLException {

@@ -33,6 +33,10 @@ final class PeerLives {
         /** The last that it has had. */
         RowKey key;
 
+        /** The last that a step has told. */
+        @Nullable
+        String birth;
+
         /** It has come in one of the steps. */
         boolean isNew;
 
@@ -79,6 +83,7 @@ final class PeerLives {
                 Life life = at(row.key(), step) instanceof Life known ? known : begin(row);
                 put(step, life, row.key(), row.left() == null ? row.values() : null);
                 if (row.left() instanceof String birth) {
+                    life.birth = birth;
                     away.computeIfAbsent(new Birth(row.key().table(), birth), _ -> new LinkedHashSet<>())
                             .add(life);
                 }
@@ -93,6 +98,7 @@ final class PeerLives {
             Map<RowKey, Life> pairs = pair(leavers, some);
             for (PeerChanges.Row row : some) {
                 Life life = pairs.get(row.key()) instanceof Life moved ? moved : begin(row);
+                life.birth = birth.text;
                 life.isNew |= !pairs.containsKey(row.key());
                 put(step, life, row.key(), row.values());
             }

@@ -68,11 +68,11 @@ final class PeerWriter {
     }
 
     /** The transaction that has this id, if the peer has taken one. The question follows a request that was never made, and so commits nothing. */
-    Optional<String> transactionOf(UUID id) throws IOException {
+    static Optional<String> transactionOf(RemoteTables remote, String id) throws IOException {
         try {
             return Optional.of(post(
                     remote,
-                    id.toString(),
+                    id,
                     null,
                     new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString())),
                     List.of()));
@@ -133,7 +133,7 @@ final class PeerWriter {
     /** For a commit that cannot be parted, such as a held one. */
     Optional<String> sendWhole(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
         try {
-            return send(id, commit, commit);
+            return send(id, commit);
         } catch (ApiException e) {
             return refusalIfTooLarge(e);
         }
@@ -146,20 +146,18 @@ final class PeerWriter {
         return Optional.of(String.valueOf(e.getMessage()));
     }
 
-    /** @param news that part of the commit which the peer has never had */
-    Optional<String> send(UUID id, Changes commit, Changes news)
-            throws SQLException, IOException, InterruptedException {
+    Optional<String> send(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
-        Crossing ofNews = news.equals(commit) ? crossing : Crossing.ofCommit(news, arrivals);
+
         Answer answer = commitThroughRaces(id, true, orphans -> {
-            orphans.addAll(ofNews.orphans());
-            return feed.pending().translate(ofNews.onward(), orphans);
+            orphans.addAll(crossing.orphans());
+            return feed.pending().translate(crossing.onward(), orphans);
         });
         if (answer.refusal.isEmpty()) {
             noteSent(id, crossing, answer.transaction);
         } else if (answer.isAboutChildren
                 && inPlace(commit).passedKeys().size() < commit.passedKeys().size()) {
-            return send(id, inPlace(commit), inPlace(news));
+            return send(id, inPlace(commit));
         }
         return answer.refusal;
     }
@@ -167,8 +165,10 @@ final class PeerWriter {
     /** A row that was deleted and entered again, and has kept its name and its children, as an update. */
     private static Changes inPlace(Changes commit) {
         return commit.map(change -> {
-            if (commit.from(change.key()) instanceof RowChange(var shared, List<Value> before, var gone, var _, var _)
-                    && commit.to(change.key()) instanceof RowChange(var _, var absent, List<Value> after, var _, var _)
+            if (commit.from(change.key())
+                            instanceof RowChange(var shared, List<Value> before, var gone, var _, var _, var _)
+                    && commit.to(change.key())
+                            instanceof RowChange(var _, var absent, List<Value> after, var _, var _, var _)
                     && gone == null
                     && absent == null
                     && before != null

@@ -198,9 +198,9 @@ final class PendingSteps {
                 List<Value> own = row.isDeleted ? null : known.get(row.key);
                 // The peer has made one row of two.
                 sorter.addRemoval(life.shared, first, stepOf(row.lastTransaction));
-                sorter.add(life.shared, own, around(row, own, states));
+                sorter.add(life.shared, life.birth, own, around(row, own, states));
             } else {
-                sorter.add(life.shared, first, states);
+                sorter.add(life.shared, life.birth, first, states);
             }
         }
         return sorter.arrivals();

@@ -14,23 +14,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * One row before and after, where null is an absent row. It is one row also if its key changes. A key that passes to another row is in
  * two changes.
+ *
+ * @param birth of an arriving insert or delete, if the peer has told it. A row that comes back has the one that it left with
  */
 record RowChange(
         SharedTable shared,
         @Nullable List<Value> before,
         @Nullable List<Value> after,
         @Nullable RowKey oldKey,
-        @Nullable RowKey newKey) {
+        @Nullable RowKey newKey,
+        @Nullable String birth) {
     /** A row with more text than this counts as several where memory is bounded. */
     static final double CHARS_OF_A_ROW = 500;
 
     RowChange(SharedTable shared, @Nullable List<Value> before, @Nullable List<Value> after) {
+        this(shared, before, after, null);
+    }
+
+    RowChange(SharedTable shared, @Nullable List<Value> before, @Nullable List<Value> after, @Nullable String birth) {
         this(
                 shared,
                 before,
                 after,
                 before == null ? null : shared.keyOf(before),
-                after == null ? null : shared.keyOf(after));
+                after == null ? null : shared.keyOf(after),
+                birth);
     }
 
     static Collection<List<RowChange>> byTable(Collection<RowChange> changes) {
@@ -50,16 +58,24 @@ record RowChange(
 
     /** What the other side has changed between the two is no part of the result. */
     RowChange then(RowChange later) {
-        return with(
-                before == null ? null : reversed().appliedTo(later.before), later.appliedTo(appliedTo(later.before)));
+        return new RowChange(
+                shared,
+                before == null ? null : reversed().appliedTo(later.before),
+                later.appliedTo(appliedTo(later.before)),
+                later.after == null ? later.birth : birth);
     }
 
     RowChange with(@Nullable List<Value> otherBefore, @Nullable List<Value> otherAfter) {
-        return new RowChange(shared, otherBefore, otherAfter);
+        return new RowChange(shared, otherBefore, otherAfter, birth);
+    }
+
+    /** Whether it brings back the row that this delete has taken from its key. */
+    boolean undoes(RowChange delete) {
+        return before == null && delete.after == null && birth != null && birth.equals(delete.birth);
     }
 
     RowChange reversed() {
-        return new RowChange(shared, after, before, newKey, oldKey);
+        return new RowChange(shared, after, before, newKey, oldKey, birth);
     }
 
     /** The same change of a row that has got this key meanwhile. */

@@ -24,9 +24,6 @@ final class RowWriter implements RefusedTransactions.Side {
     /** PostgreSQL takes its rows back from an attach that has frozen while it had them locked. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
-    /** A UNIQUE or EXCLUDE rule that is broken halfway through a statement, and a column that is GENERATED ALWAYS. */
-    private static final Set<String> OBSTACLES_TO_AN_UPDATE = Set.of("23505", "23P01", "428C9");
-
     /** An application has a lock that is needed. Nothing has been written. */
     static final class BusyException extends SQLException {
         private static final long serialVersionUID = 1;
@@ -142,10 +139,9 @@ final class RowWriter implements RefusedTransactions.Side {
                             .filter(Objects::nonNull)
                             .toList());
             unshared.save(shared, some, isCompared);
-            Map<List<Value>, String> returning = unshared.takeBack(shared, some);
-            session.inZoneOfApplications(() -> writeTable(
-                    shared,
-                    some.stream()
+            var returning = unshared.takeBack(shared, some);
+            session.inZoneOfApplications(() -> new TableWriter(session, shared)
+                    .write(some.stream()
                             .filter(change -> !returning.containsKey(change.after()))
                             .toList()));
             unshared.insert(shared, returning);
@@ -193,35 +189,5 @@ final class RowWriter implements RefusedTransactions.Side {
             });
             session.writeBases(respelt);
         }
-    }
-
-    /** PostgreSQL checks UNIQUE row by row, so rows that exchange values are taken out and put back, with their unshared columns. */
-    private void writeTable(SharedTable shared, List<RowChange> changes) throws SQLException {
-        Optional<SQLException> refusal = session.attempt(() -> session.write(shared, changes));
-        if (refusal.isEmpty()) {
-            return;
-        }
-        List<RowChange> updates = changes.stream().filter(RowChange::isUpdate).toList();
-        if (!OBSTACLES_TO_AN_UPDATE.contains(String.valueOf(refusal.get().getSQLState())) || updates.isEmpty()) {
-            throw refusal.get();
-        }
-        session.run("CREATE TABLE pg_temp.moved (LIKE " + shared.name() + ")");
-        session.runFor(
-                keys(updates),
-                "WITH gone AS (DELETE FROM %s t USING %s WHERE %s RETURNING t.*) INSERT INTO pg_temp.moved TABLE gone"
-                        .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()));
-        session.write(shared.with("pg_temp.moved", shared.columns()), updates);
-        session.write(
-                shared, changes.stream().filter(change -> !change.isUpdate()).toList());
-        String columns = session.texts("""
-                SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
-                WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''""", shared.oid()).getFirst();
-        session.run(
-                "INSERT INTO %1$s (%2$s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM pg_temp.moved; DROP TABLE pg_temp.moved"
-                        .formatted(shared.name(), columns));
-    }
-
-    private static List<List<Value>> keys(List<RowChange> changes) {
-        return changes.stream().map(change -> change.key().values()).toList();
     }
 }

@@ -22,12 +22,15 @@ final class Sender {
     private final PeerWriter writer;
     private final RefusedTransactions holds;
     private final OldNews oldNews;
+    private final Reattachment reattachment;
     private final Reporter reporter;
 
     /** The peer may have taken the next batches just before a crash. Their edits cannot be made again, since it has gone on from there. */
     private boolean mayHaveForgotten = true;
 
-    Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter) {
+    Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter)
+            throws IOException {
+        reattachment = new Reattachment(outbox, writer.remote());
         this.outbox = outbox;
         this.writer = writer;
         this.holds = holds;
@@ -96,7 +99,7 @@ final class Sender {
 
     /** Notes a batch as sent if the peer has it. */
     private boolean recall(UUID id, List<Changes> commits) throws SQLException, IOException, InterruptedException {
-        Optional<String> transaction = writer.transactionOf(id);
+        Optional<String> transaction = PeerWriter.transactionOf(writer.remote(), id.toString());
         mayHaveForgotten = transaction.isPresent();
         boolean isSettled = mayHaveForgotten
                 && holds.settle(id, commits, (_, changes) -> {
@@ -117,7 +120,8 @@ final class Sender {
             Changes changes = Changes.inTurn(commits.apply(batch));
             if (batch.wasSent()
                     || isToGoRowByRow(batch, commits.apply(batch))
-                    || oldNews.mayBeIn(batch)
+                    || batch.source().mayHaveBeenSent()
+                    || reattachment.concerns(batch)
                     || !holds.isClearOf(changes)) {
                 break;
             }
@@ -136,11 +140,16 @@ final class Sender {
         if (batch.source() == Outbox.Source.LOST_LOG) {
             parts = oldNews.sort(pieces, batch.id());
         } else if (isToGoRowByRow(batch, pieces)) {
-            Changes news = oldNews.leftOutOf(Changes.inTurn(pieces), batch);
+            Changes news = reattachment.concerns(batch)
+                    ? reattachment.newsIn(Changes.inTurn(pieces), batch.id())
+                    : Changes.inTurn(pieces);
             parts = pieces.stream()
                     .filter(news::touches)
                     .map(piece -> new Outbox.Part(List.of(piece), batch.source()))
                     .toList();
+        } else if (reattachment.concerns(batch)) {
+            parts = List.of(new Outbox.Part(
+                    List.of(reattachment.newsIn(pieces.getFirst(), batch.id())), Outbox.Source.APPLICATIONS));
         } else {
             parts = sendOrHalve(batch, pieces);
         }
@@ -158,14 +167,11 @@ final class Sender {
         boolean isSettled;
         try {
             isSettled = (batch.wasSent()
-                            && writer.enter(id, oldNews.leftOutOf(Changes.inTurn(commits), batch))
-                                    .isEmpty())
+                            && writer.enter(id, Changes.inTurn(commits)).isEmpty())
                     || holds.settle(
                             id,
                             commits,
-                            batch.source() == Outbox.Source.FORGOTTEN
-                                    ? writer::noteForgotten
-                                    : (_, changes) -> writer.send(id, changes, oldNews.leftOutOf(changes, batch)));
+                            batch.source() == Outbox.Source.FORGOTTEN ? writer::noteForgotten : writer::send);
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;

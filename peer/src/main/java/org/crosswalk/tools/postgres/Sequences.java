@@ -40,9 +40,14 @@ record Sequences(Session session, Installation installation, RemoteTables remote
     private void catchUp(SharedTable shared, int column, String sequence, Reporter reporter)
             throws SQLException, IOException {
         for (List<String> range : session.rows("""
-                SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart - 1), least(seqmax - 1, ?) FROM pg_sequence
-                WHERE seqrelid = %s AND seqincrement = 1 AND has_sequence_privilege(seqrelid, 'UPDATE')""".formatted(sequence), MOST)) {
-            if (lastGiven(shared, column, Long.parseLong(range.get(0)), Long.parseLong(range.get(1)))
+                SELECT coalesce(pg_sequence_last_value(seqrelid), seqstart - seqincrement), least(seqmax - 1, ?), seqincrement FROM pg_sequence
+                WHERE seqrelid = %s AND seqincrement > 0 AND has_sequence_privilege(seqrelid, 'UPDATE')""".formatted(sequence), MOST)) {
+            if (lastGiven(
+                            shared,
+                            column,
+                            Long.parseLong(range.get(0)),
+                            Long.parseLong(range.get(1)),
+                            Long.parseLong(range.get(2)))
                     instanceof RowKey key) {
                 long id = idIn(key, shared, column);
                 session.run("SELECT setval(%1$s, greatest(?, pg_sequence_last_value(%1$s)))".formatted(sequence), id);
@@ -53,17 +58,22 @@ record Sequences(Session session, Installation installation, RemoteTables remote
     }
 
     /** Other campuses may have the higher ids, if ids travel. */
-    private @Nullable RowKey lastGiven(SharedTable shared, int column, long above, long upTo)
+    private @Nullable RowKey lastGiven(SharedTable shared, int column, long above, long upTo, long step)
             throws SQLException, IOException {
-        if (!(find(shared, column, above + 1, upTo, "ASC") instanceof RowKey next && isForgotten(shared, next))) {
+        String isDrawn =
+                "(%s - (%d)) %% %d = 0".formatted(SqlText.columns(shared.table(), List.of(column)), above, step);
+        if (!(find(shared, column, isDrawn, above + 1, upTo, "ASC") instanceof RowKey next
+                && isForgotten(shared, next))) {
             return null;
         }
         RowKey last = null;
         long low = above;
-        long high = find(shared, column, low + 1, upTo, "DESC") instanceof RowKey key ? idIn(key, shared, column) : low;
+        long high = find(shared, column, isDrawn, low + 1, upTo, "DESC") instanceof RowKey key
+                ? idIn(key, shared, column)
+                : low;
         while (low < high) {
             long middle = low + Math.ceilDiv(high - low, 2);
-            if (find(shared, column, middle, high, "ASC") instanceof RowKey key && isForgotten(shared, key)) {
+            if (find(shared, column, isDrawn, middle, high, "ASC") instanceof RowKey key && isForgotten(shared, key)) {
                 last = key;
                 low = idIn(key, shared, column);
             } else {
@@ -79,17 +89,19 @@ record Sequences(Session session, Installation installation, RemoteTables remote
                 && (!shared.naming().travels() || new PeerRows(remote).wasEnteredHere(shared, key));
     }
 
-    private @Nullable RowKey find(SharedTable shared, int column, long from, long to, String order) throws IOException {
+    private @Nullable RowKey find(SharedTable shared, int column, String condition, long from, long to, String order)
+            throws IOException {
         Table table = shared.table();
         List<List<Value>> rows = remote.query(
-                        "SELECT %s FROM %s WHERE %3$s BETWEEN %4$d AND %5$d ORDER BY %3$s %6$s LIMIT 1"
+                        "SELECT %s FROM %s WHERE %3$s BETWEEN %4$d AND %5$d AND %7$s ORDER BY %3$s %6$s LIMIT 1"
                                 .formatted(
                                         SqlText.columns(table, table.key()),
                                         SqlText.name(table.name()),
                                         SqlText.columns(table, List.of(column)),
                                         from,
                                         to,
-                                        order))
+                                        order,
+                                        condition))
                 .rows();
         return rows.isEmpty()
                 ? null

@@ -28,7 +28,11 @@ final class StepSorter {
         this.transactions = transactions;
     }
 
-    void add(SharedTable shared, @Nullable List<Value> present, Map<Integer, @Nullable List<Value>> states) {
+    void add(
+            SharedTable shared,
+            @Nullable String birth,
+            @Nullable List<Value> present,
+            Map<Integer, @Nullable List<Value>> states) {
         rows++;
         if (present != null) {
             keys.add(shared.keyOf(present));
@@ -36,7 +40,7 @@ final class StepSorter {
         List<Value> before = present;
         for (var state : states.entrySet()) {
             RowChange change =
-                    new RowChange(shared, before, Placeholders.withStandIns(shared, state.getValue(), before));
+                    new RowChange(shared, before, Placeholders.withStandIns(shared, state.getValue(), before), birth);
             if (!change.isEmpty()) {
                 steps.computeIfAbsent(state.getKey(), _ -> new ArrayList<>()).add(new Entry(rows, change));
             }
@@ -45,7 +49,7 @@ final class StepSorter {
     }
 
     void addRemoval(SharedTable shared, @Nullable List<Value> present, int step) {
-        add(shared, present, Collections.singletonMap(Math.clamp(step, 0, transactions.size() - 1), null));
+        add(shared, null, present, Collections.singletonMap(Math.clamp(step, 0, transactions.size() - 1), null));
     }
 
     /** A step is joined with the next while it has a row under a key that a later commit of PostgreSQL's has taken. */

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -7,22 +8,35 @@ import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row leaves PostgreSQL while the peer holds its insert, as when it has lost a UNIQUE value to a more trusted campus. The peer does not
- * have its unshared columns, so the row waits in {@code crosswalk.set_aside}, and gets them back when it returns.
+ * have its unshared columns, so the row waits in {@code crosswalk.set_aside}, and gets them back when it returns. A deleted row is
+ * kept in {@code crosswalk.deleted}, since its delete may be undone.
  */
 final class UnsharedValues {
+    /** The cells that have been kept, for each column that has some. One that has been renamed since is known by its number. */
+    private static final String KEPT = """
+            SELECT quote_ident(attname), CASE WHEN names IS NULL THEN format('(jsonb_populate_record(NULL::%s, kept.cells)).%I', attrelid::regclass, attname)
+              ELSE format('(kept.cells ->> %L)::%s', name, format_type(atttypid, -1)) END
+            FROM pg_attribute, CAST(? AS jsonb) cells, CAST(? AS jsonb) names,
+              LATERAL (SELECT CASE WHEN jsonb_exists(cells, attname) THEN attname::text ELSE names ->> attnum::text END AS name) n
+            WHERE attrelid = ?::oid AND quote_ident(attname) = ANY (?) AND name IS NOT NULL""";
+
+    /** @param names by the columns' numbers. With them the cells are texts. Format 12 had none, and kept what to_jsonb gave */
+    record Kept(String cells, @Nullable String names) {}
+
     private final Session session;
     private final RemoteTables remote;
 
@@ -81,74 +95,98 @@ final class UnsharedValues {
         return !unseen.isEmpty();
     }
 
-    /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too. So is a row
-     * whose place one with the same values takes, since its author may have meant no change. */
+    /** Before these changes are written. A comparison cannot be sure that a row is gone, so what it removes is kept too.  */
     void save(SharedTable shared, List<RowChange> changes, boolean isCompared) throws SQLException, IOException {
         List<RowChange> removals =
                 changes.stream().filter(change -> change.after() == null).toList();
         if (removals.isEmpty() || !columns.containsKey(shared.oid())) {
             return;
         }
-        Set<List<Value>> entered = changes.stream()
-                .filter(change -> change.before() == null)
-                .map(change -> Objects.requireNonNull(change.after()))
-                .collect(Collectors.toSet());
         boolean mayBeHeld = remote.client().status().held() > 0;
+        List<Map.Entry<RowChange, String>> waiting = new ArrayList<>();
+        List<Map.Entry<RowChange, String>> deleted = new ArrayList<>();
         for (RowChange removal : removals) {
             Set<String> inserts = mayBeHeld ? inserts(removal, true) : Set.of();
-            for (String insert :
-                    inserts.isEmpty() && (isCompared || entered.contains(removal.before())) ? Set.of("") : inserts) {
-                session.run(
-                        "INSERT INTO crosswalk.set_aside SELECT ?::oid, ?, ?, to_jsonb(t.*) FROM %s t JOIN %s ON %s"
-                                .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()),
-                        ObjectArrays.concat(
-                                new Object[] {shared.oid(), keyOf(removal), insert},
-                                Session.arrays(List.of(removal.key().values())),
-                                Object.class));
+            inserts.forEach(insert -> waiting.add(Map.entry(removal, insert)));
+            if (inserts.isEmpty()) {
+                (isCompared ? waiting : deleted).add(Map.entry(removal, Strings.nullToEmpty(removal.birth())));
             }
         }
+        keep(shared, "crosswalk.set_aside", waiting);
+        keep(shared, "crosswalk.deleted", deleted);
     }
 
-    /** Those of these inserts whose rows were set aside, each with all its former cells. */
-    Map<List<Value>, String> takeBack(SharedTable shared, List<RowChange> changes) throws SQLException, IOException {
-        Map<List<Value>, String> returning = new HashMap<>();
+    /** Each row comes with the sign by which it will be known. */
+    private void keep(SharedTable shared, String list, List<Map.Entry<RowChange, String>> rows) throws SQLException {
+        if (rows.isEmpty()) {
+            return;
+        }
+        String cellsAndNames = session.texts("""
+                SELECT format('jsonb_object(%L, ARRAY[%s]), %L', array_agg(attname), string_agg(format('t.%I::text', attname), ', '), jsonb_object_agg(attnum, attname))
+                FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped""", shared.oid()).getFirst();
+        session.runEach(
+                "INSERT INTO %s SELECT ?::oid, ?, ?, %s FROM %s t JOIN %s ON %s"
+                        .formatted(list, cellsAndNames, shared.name(), shared.given(shared.key()), shared.sameKey()),
+                Lists.transform(
+                        rows,
+                        row -> Stream.concat(
+                                        Stream.of(shared.oid(), keyOf(row.getKey()), row.getValue()),
+                                        Stream.of(Session.arrays(
+                                                List.of(row.getKey().key().values()))))
+                                .toList()));
+    }
+
+    /** Those of these inserts whose rows have been kept. */
+    Map<List<Value>, Kept> takeBack(SharedTable shared, List<RowChange> changes) throws SQLException, IOException {
+        Map<List<Value>, Kept> returning = new HashMap<>();
         if (!columns.containsKey(shared.oid())) {
             return returning;
         }
-        Map<String, Collection<RowChange>> arrived = Multimaps.index(
-                        Iterables.filter(changes, change -> change.before() == null), UnsharedValues::keyOf)
-                .asMap();
+        var arrived =
+                Multimaps.index(Iterables.filter(changes, change -> change.before() == null), UnsharedValues::keyOf);
         for (String key : session.texts(
-                "SELECT DISTINCT key FROM crosswalk.set_aside WHERE relation = ?::oid AND key = ANY (?)",
+                "SELECT DISTINCT key FROM (SELECT relation, key FROM crosswalk.set_aside UNION ALL SELECT relation, key FROM crosswalk.deleted) k"
+                        + " WHERE relation = ?::oid AND key = ANY (?)",
                 shared.oid(),
                 arrived.keySet().toArray(String[]::new))) {
-            for (RowChange row : Objects.requireNonNull(arrived.get(key))) {
-                session.texts(
-                                "DELETE FROM crosswalk.set_aside WHERE relation = ?::oid AND key = ? AND transaction = ANY (?) RETURNING cells",
-                                shared.oid(),
-                                key,
-                                inserts(row, false).toArray(String[]::new))
-                        .forEach(cells -> returning.put(Objects.requireNonNull(row.after()), cells));
+            for (RowChange row : arrived.get(key)) {
+                Session.Reader reader = kept -> returning.put(
+                        Objects.requireNonNull(row.after()), new Kept(kept.getString(1), kept.getString(2)));
+                String take =
+                        "DELETE FROM crosswalk.%s WHERE relation = ?::oid AND key = ? AND %s RETURNING cells, names";
+                session.read(take.formatted("deleted", "birth = ?"), reader, shared.oid(), key, row.birth());
+                if (!returning.containsKey(row.after())) {
+                    session.read(
+                            take.formatted("set_aside", "transaction = ANY (?)"),
+                            reader,
+                            shared.oid(),
+                            key,
+                            inserts(row, false).toArray(String[]::new));
+                }
             }
         }
         return returning;
     }
 
     /** A column that is newer than the row's leaving gets its default. */
-    void insert(SharedTable shared, Map<List<Value>, String> returning) throws SQLException {
+    void insert(SharedTable shared, Map<List<Value>, Kept> returning) throws SQLException {
         for (var row : returning.entrySet()) {
-            List<String> names =
-                    new ArrayList<>(session.texts("SELECT quote_ident(jsonb_object_keys(?::jsonb))", row.getValue()));
-            names.retainAll(Objects.requireNonNull(columns.get(shared.oid())));
+            Kept kept = row.getValue();
+            List<List<String>> cells = session.rows(
+                    KEPT,
+                    kept.cells,
+                    kept.names,
+                    shared.oid(),
+                    Objects.requireNonNull(columns.get(shared.oid())).toArray(String[]::new));
             session.run(
-                    "INSERT INTO %1$s (%2$s%3$s) OVERRIDING SYSTEM VALUE SELECT v.*%4$s FROM jsonb_populate_record(NULL::%1$s, ?::jsonb) kept, %5$s"
+                    "INSERT INTO %s (%s%s) OVERRIDING SYSTEM VALUE SELECT v.*%s FROM (SELECT ?::jsonb AS cells) kept, %s"
                             .formatted(
                                     shared.name(),
                                     shared.names(shared.all()),
-                                    String.join("", Lists.transform(names, name -> ", " + name)),
-                                    String.join("", Lists.transform(names, name -> ", kept." + name)),
+                                    String.join("", Lists.transform(cells, cell -> ", " + cell.getFirst())),
+                                    String.join("", Lists.transform(cells, cell -> ", " + cell.getLast())),
                                     shared.given(shared.all())),
-                    ObjectArrays.concat(row.getValue(), Session.arrays(List.of(row.getKey()))));
+                    ObjectArrays.concat(kept.cells, Session.arrays(List.of(row.getKey()))));
         }
     }
 

@@ -428,7 +428,7 @@ class AttachedKeysTest extends WithLikeCampuses {
         south("DELETE FROM guest; INSERT INTO guest (number) VALUES ('S1'), ('S2')");
 
         awaitRows("north", "SELECT count(*) FROM guest", "2");
-        assertThat(north("SELECT count(remark) FROM guest; SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
+        assertThat(north("SELECT count(remark) FROM guest; SELECT cells ->> 'remark' FROM crosswalk.deleted"))
                 .isEqualTo("0\nof the first");
     }
 
@@ -515,5 +515,39 @@ class AttachedKeysTest extends WithLikeCampuses {
     void aRowThatChangesItsPartitionAndAValueIsKnownByItsId() throws Exception {
         north("ALTER TABLE visit ALTER guest SET DEFAULT gen_random_uuid()");
         moveToAnotherPartition("term = 2, name = 'Ann'");
+    }
+
+    @Test
+    void aNumberOrAnIdThatIsCorrectedWhileDetachedStaysWithItsRow() throws Exception {
+        north(student("S1", "Ann") + student("S2", "Bob"));
+        attach("north");
+        assertThat(detach().exitCode()).isZero();
+        registry.ok("wait");
+        south("UPDATE exam SET by_south = name");
+
+        north("UPDATE student SET number = 'S7' WHERE name = 'Ann'; UPDATE student SET id = 9 WHERE name = 'Bob'");
+        attach("north");
+
+        awaitAtBoth(
+                "SELECT number, e.by_south FROM student s JOIN exam e ON student = s.id ORDER BY 1",
+                "S2|Bob",
+                "S7|Ann");
+        assertThat(north("SELECT id FROM student ORDER BY 1; TABLE crosswalk.held; TABLE crosswalk.orphaned"))
+                .isEqualTo("1\n9");
+    }
+
+    @Test
+    void anEditWhileDetachedBringsNoDeletedRowBack() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
+        south("DELETE FROM guest WHERE number = 'S2'");
+        attach("north");
+        assertThat(detach().exitCode()).isZero();
+
+        north("UPDATE guest SET by_north = 'late'; INSERT INTO guest (number, name) VALUES ('S2', 'Cy')");
+        south("DELETE FROM guest");
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S2|Cy||");
+        assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("late");
     }
 }

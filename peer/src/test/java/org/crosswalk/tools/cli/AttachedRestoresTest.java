@@ -78,4 +78,14 @@ class AttachedRestoresTest extends WithLikeCampuses {
         restore();
         attach("north");
     }
+
+    @Test
+    void aSequenceWithAStepGoesOnAfterTheIdsThatItHadGiven() throws Exception {
+        backUpAfter("ALTER SEQUENCE student_id_seq INCREMENT 10");
+        north(student("S1", "Ann") + student("S2", "Bob"));
+
+        sendAndRestore();
+
+        assertThat(north("SELECT nextval('student_id_seq')")).isEqualTo("21");
+    }
 }

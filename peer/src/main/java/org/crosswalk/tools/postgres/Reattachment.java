@@ -1,0 +1,197 @@
+package org.crosswalk.tools.postgres;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A database that is attached again has all that it once got from the peer. This tells what its applications have written. */
+final class Reattachment {
+    private static final String DETACHED = "detached PostgreSQL ";
+
+    private final Outbox outbox;
+    private final PeerRows peer;
+    private final boolean wasAttachedBefore;
+
+    /** The number of the transaction with which it was last detached, or 0. */
+    private final long detached;
+
+    /** The peer's log remembers the ids of requests, also after a lost disk. All installations use one id, each just after its own. */
+    Reattachment(Outbox outbox, RemoteTables remote) throws IOException {
+        this.outbox = outbox;
+        peer = new PeerRows(remote);
+        long own = Outbox.numberOf(PeerWriter.commitNothing(
+                remote, "attached PostgreSQL " + outbox.installation().ownMark()));
+        wasAttachedBefore = Outbox.numberOf(PeerWriter.commitNothing(remote, "attached PostgreSQL")) < own;
+        detached =
+                detachments(remote).stream().mapToLong(Outbox::numberOf).max().orElse(0);
+    }
+
+    static void noteDetached(RemoteTables remote) throws IOException {
+        var _ = PeerWriter.commitNothing(remote, DETACHED + detachments(remote).size());
+    }
+
+    private static List<String> detachments(RemoteTables remote) throws IOException {
+        List<String> all = new ArrayList<>();
+        while (PeerWriter.transactionOf(remote, DETACHED + all.size()).orElse(null) instanceof String transaction) {
+            all.add(transaction);
+        }
+        return all;
+    }
+
+    boolean concerns(Outbox.Batch batch) {
+        return wasAttachedBefore && batch.source() == Outbox.Source.FIRST_COPY;
+    }
+
+    /** An application may have written a former value again, so what is taken for outdated is listed as orphaned. */
+    Changes newsIn(Changes inserts, UUID id) throws SQLException, IOException {
+        var present = peer.find(inserts.keys());
+        Map<RowKey, RowChange> news = new LinkedHashMap<>();
+        List<RowChange> outdated = new ArrayList<>();
+        for (RowChange insert : inserts.list()) {
+            SharedTable shared = insert.shared();
+            List<Value> own = Objects.requireNonNull(insert.after());
+            List<Value> there = present.get(insert.key());
+            if (there == null || !isOneRow(insert, there)) {
+                if (isGone(insert)) {
+                    outdated.add(insert);
+                    continue;
+                }
+                there = there == null ? underAnotherKey(shared, own) : null;
+            }
+            if (there == null) {
+                news.put(insert.key(), insert);
+            } else {
+                addWithChildren(update(shared, there, own, outdated), news);
+            }
+        }
+        outbox.noteOutdated(id, outdated);
+        // An edit has seen a stand-in, and no placeholder.
+        return Changes.of(news.values())
+                .map(change -> change.isEmpty()
+                        ? null
+                        : change.with(
+                                Placeholders.withStandIns(change.shared(), change.before(), null),
+                                Placeholders.withStandIns(change.shared(), change.after(), null)));
+    }
+
+    private RowChange update(SharedTable shared, List<Value> there, List<Value> own, List<RowChange> outdated)
+            throws SQLException, IOException {
+        List<Value> row = new Respelling(outbox.session()).asIn(there, shared, own);
+        List<Integer> different = different(shared, there, row);
+        List<RowChange> history = different.isEmpty() ? List.of() : historyOf(shared, there);
+        List<Value> merged = SharedTable.withCells(
+                there,
+                different.stream().filter(i -> !OldNews.gave(history, i, row)).toList(),
+                row);
+        outdated.add(new RowChange(shared, merged, SharedTable.withCells(merged, different, row)));
+        return new RowChange(shared, there, merged);
+    }
+
+    private static List<Integer> different(SharedTable shared, List<Value> there, List<Value> row) {
+        return shared.all().stream()
+                .filter(i -> row.get(i).isReal() && !Placeholders.mayShowAs(shared, i, there.get(i), row.get(i)))
+                .toList();
+    }
+
+    /** Either side may have corrected the name. But a reload may also have given the id to somebody else. */
+    private boolean isOneRow(RowChange insert, List<Value> there) throws SQLException, IOException {
+        SharedTable shared = insert.shared();
+        List<Value> own = Objects.requireNonNull(insert.after());
+        if (shared.naming().mayBeOne(own, there)) {
+            return true;
+        }
+        List<Integer> name = shared.naming().names().getFirst();
+        List<Integer> different = different(shared, there, own);
+        return name.containsAll(different)
+                && shared.all().stream()
+                        .anyMatch(i -> !name.contains(i)
+                                && !shared.key().contains(i)
+                                && own.get(i).isReal()
+                                && own.get(i).equals(there.get(i)))
+                && insert.with(there, own).newParents().isEmpty()
+                && peer.find(shared.table(), name, List.of(SharedTable.pick(own, name)))
+                        .isEmpty()
+                && !isInPostgres(shared, name, there);
+    }
+
+    private boolean isInPostgres(SharedTable shared, List<Integer> columns, List<Value> row) throws SQLException {
+        List<String> found = new ArrayList<>();
+        var _ = outbox.session()
+                .attempt(() -> found.addAll(outbox.session()
+                        .texts(
+                                "SELECT 1 FROM %s t JOIN %s USING (%s)"
+                                        .formatted(shared.name(), shared.given(columns), shared.names(columns)),
+                                Session.arrays(List.of(SharedTable.pick(row, columns))))));
+        return !found.isEmpty();
+    }
+
+    /** Whether the peer has had this row: with just these values, or until after the database had left. */
+    private boolean isGone(RowChange insert) throws IOException {
+        SharedTable shared = insert.shared();
+        List<Value> own = Objects.requireNonNull(insert.after());
+        List<PeerRows.Past> history = peer.history(shared, insert.key());
+        return shared.all().stream()
+                        .allMatch(i -> !own.get(i).isReal()
+                                || OldNews.gave(Lists.transform(history, PeerRows.Past::change), i, own))
+                || history.stream()
+                        .filter(past -> Outbox.numberOf(past.transaction()) > detached)
+                        .limit(1)
+                        .anyMatch(past -> past.change().before() instanceof List<Value> then
+                                && shared.naming().mayBeOne(own, then));
+    }
+
+    /** The peer's row of that name, if PostgreSQL has only given it another key. */
+    private @Nullable List<Value> underAnotherKey(SharedTable shared, List<Value> own)
+            throws SQLException, IOException {
+        for (List<Integer> name : shared.naming().names()) {
+            List<Value> values = SharedTable.pick(own, name);
+            for (List<Value> there : peer.find(
+                            shared.table(), name, values.contains(Value.NULL) ? List.of() : List.of(values))
+                    .values()) {
+                if (shared.keyOf(there).isReal()
+                        && (!shared.naming().travels() || shared.key().containsAll(different(shared, there, own)))
+                        && !isInPostgres(shared, shared.key(), there)) {
+                    return there;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void addWithChildren(RowChange update, Map<RowKey, RowChange> news) throws IOException {
+        if (update.isEmpty() || news.putIfAbsent(update.key(), update) != null) {
+            return;
+        }
+        for (SharedTable child : outbox.installation().tables().values()) {
+            for (Table.ForeignKey key : child.table().foreignKeys()) {
+                if (key.parent().equals(update.key().table())
+                        && !Collections.disjoint(key.parentColumns(), update.changedColumns())) {
+                    List<Value> old = SharedTable.pick(Objects.requireNonNull(update.before()), key.parentColumns());
+                    List<Value> now = SharedTable.pick(Objects.requireNonNull(update.after()), key.parentColumns());
+                    for (List<Value> row : peer.find(child.table(), key.columns(), List.of(old))
+                            .values()) {
+                        List<Value> followed = new ArrayList<>(row);
+                        Streams.forEachPair(key.columns().stream(), now.stream(), followed::set);
+                        addWithChildren(new RowChange(child, row, followed), news);
+                    }
+                }
+            }
+        }
+    }
+
+    private List<RowChange> historyOf(SharedTable shared, List<Value> row) throws IOException {
+        return Lists.transform(peer.history(shared, shared.keyOf(row)), PeerRows.Past::change);
+    }
+}
