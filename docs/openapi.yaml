@@ -26,6 +26,7 @@ paths:
                 reason: {type: [string, "null"], maxLength: 1000, description: "For the history, at this peer alone."}
                 keys_as_of: {type: integer, description: A step since which no row may have left or come to an expected key.}
                 after: {type: string, description: The id of a request that must have been committed.}
+                waited_ms: {type: integer, description: "By how much its stamp goes back, if it can."}
                 or_hold: {type: boolean, description: A race with another origin for a key is settled by a hold.}
                 more: {type: boolean, description: Other peers show nothing from a true on until a false has come.}
                 edits: {type: array, maxItems: 200000, description: Up to 100000 expects and as many other edits. At least one edit unless more is false., items: {$ref: "#/components/schemas/Edit"}}

@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.model.network.Edition;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -63,8 +64,35 @@ final class Commits {
     /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. */
     @Nullable
     Outcome commit(Submission submission) {
-        Tau stamp = core.clock.forTransaction(core.delivery.wallMs());
-        Attempt attempt = new Attempt(core, core.replay, core.visibility, core.holds.constraints(), stamp);
+        long waitedMs = Edit.Terms.in(submission.edits()).waitedMs();
+        Tau last = core.meta.lastStamp;
+        Tau bound = core.plan.network.edition() instanceof Edition edition ? edition.stamp() : Tau.NONE;
+        while (waitedMs > 0 && mayDateBack()) {
+            Attempt attempt = attemptAt(core.clock.datedBack(core.delivery.wallMs(), waitedMs, bound));
+            if (commit(submission, attempt) instanceof Outcome.Committed committed) {
+                return committed;
+            }
+            core.meta.lastStamp = last;
+            waitedMs = attempt.bound().isAfter(bound) ? waitedMs : 0;
+            bound = attempt.bound();
+        }
+        Outcome outcome = commit(submission, attemptAt(core.clock.forTransaction(core.delivery.wallMs())));
+        if (outcome instanceof Outcome.Refused && !Edit.Terms.in(submission.edits()).equals(Edit.Terms.USUAL)) {
+            core.meta.lastStamp = last;
+        }
+        return outcome;
+    }
+
+    /** An old copy of the disk would not know its last stamp. A campus judges a laptop's edit by what that had been sent. */
+    private boolean mayDateBack() {
+        return core.delivery.hasMetNeighbour() && !core.delivery.isOldCopy() && core.plan.network.peer(core.plan.peers.get(core.plan.self)).link() != null;
+    }
+
+    private Attempt attemptAt(Tau stamp) {
+        return new Attempt(core, core.replay, core.visibility, core.holds.constraints(), stamp);
+    }
+
+    private @Nullable Outcome commit(Submission submission, Attempt attempt) {
         core.batch.mark();
         core.batch.paceBy(new Effort(core.rows, core.limits.rowsOfLargeWave(), () -> {
             throw new TooLarge();

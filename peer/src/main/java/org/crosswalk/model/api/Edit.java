@@ -81,13 +81,14 @@ public sealed interface Edit {
      * @param more with true, no other peer shows this or a later transaction until one has come with false
      * @param keysAsOf a step after which no row may have left or come to a key that an {@link Expect} names
      * @param after the ids of the requests that it follows, oldest first. The last must have been committed
+     * @param waitedMs how long ago its author has made it. Its stamp goes back by so much, if it can
      */
     record Terms(
             boolean orHold,
             @Nullable Boolean more,
             @Nullable Long keysAsOf,
-            List<String> after) implements Edit {
-        public static final Terms USUAL = new Terms(false, null, null, List.of());
+            List<String> after, long waitedMs) implements Edit {
+        public static final Terms USUAL = new Terms(false, null, null, List.of(), 0);
 
         public static Terms in(List<Edit> edits) {
             return edits.reversed().stream()

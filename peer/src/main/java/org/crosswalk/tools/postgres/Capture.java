@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -206,7 +207,7 @@ final class Capture implements Lane {
                 commits.put(commit.id(), changes);
             }
         }
-        outbox.addCommits(commits);
+        outbox.addCommits(commits, Maps.transformValues(Maps.uniqueIndex(logged, Slot.Commit::id), Slot.Commit::time));
         var refusal = session.attempt(() ->
                 session.writeBases(Changes.inTurn(List.copyOf(commits.values())).list()));
         if (refusal.isPresent()) {

@@ -35,7 +35,7 @@ final class CommitRun {
     private final Outbox outbox;
     private final PeerFeed feed;
     private final List<Lane> arrivals;
-    private final Edit.Terms terms;
+    private final boolean isInParts; private final @Nullable Long step;
     private final Set<RowKey> written = new HashSet<>();
 
     /** Only the peer's steps will tell which rows have these keys. */
@@ -47,10 +47,10 @@ final class CommitRun {
         this.outbox = outbox;
         this.feed = feed;
         this.arrivals = arrivals;
-        terms = new Edit.Terms(true, isInParts ? true : null, feed.readForACommit(), List.of());
+        this.isInParts = isInParts; step = feed.readForACommit();
     }
 
-    Result send(SequencedMap<UUID, Changes> commits) throws SQLException, IOException {
+    Result send(SequencedMap<Outbox.Batch, Changes> commits) throws SQLException, IOException {
         List<Changes> translated = new ArrayList<>();
         for (Changes commit : commits.values()) {
             if (!(translate(commit) instanceof Changes changes)) {
@@ -117,23 +117,23 @@ final class CommitRun {
         }
         boolean isSure = edits.unfitValue().isEmpty() && Collections.disjoint(written, spellings.keySet());
         written.addAll(changes.keys());
-        return isSure ? edits.list(terms.keysAsOf() != null) : List.of();
+        return isSure ? edits.list(step != null) : List.of();
     }
 
-    private Result post(List<UUID> ids, List<List<Edit>> run) throws IOException {
+    private Result post(List<Outbox.Batch> batches, List<List<Edit>> run) throws IOException {
         SequencedMap<UUID, String> transactions = new LinkedHashMap<>();
         if (!run.isEmpty()) {
             byte[] body = Json.bytes(out -> {
                 out.writeStartArray();
                 for (int i = 0; i < run.size(); i++) {
-                    RemoteTables.write(out, ids.get(i).toString(), null, terms, run.get(i));
+                    Edit.Terms terms = new Edit.Terms(true, isInParts ? true : null, step, List.of(), batches.get(i).waitedMs()); RemoteTables.write(out, batches.get(i).id().toString(), null, terms, run.get(i));
                 }
                 out.writeEndArray();
             });
             for (JsonNode name : remote.client()
                     .send("POST", "/v1/attachment/transactions", body)
                     .path("transactions")) {
-                transactions.put(ids.get(transactions.size()), name.asText());
+                transactions.put(batches.get(transactions.size()).id(), name.asText());
             }
         }
         return new Result(transactions, transactions.size() < run.size());

@@ -1,5 +1,8 @@
 package org.crosswalk.tools.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.time.Instant;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -22,7 +25,9 @@ record Outbox(Session session, Installation installation) {
     /** In place of the peer's name for a commit that changed nothing there. */
     static final String NO_TRANSACTION = "-";
 
-    private static final String SENT = """
+    private static final long USUAL_DELAY_MS = 1_000;
+
+ private static final String SENT = """
             transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(), round = (SELECT round FROM crosswalk.state) WHERE id = ?""";
 
     /** Where the changes of a batch come from. */
@@ -43,8 +48,14 @@ record Outbox(Session session, Installation installation) {
     /**
      * @param weight see {@link RowChange#weight}
      * @param wasSent the peer has taken it once, and may have lost it
+     * @param time of a commit in the log, by this machine's clock
      */
-    record Batch(UUID id, long weight, boolean wasSent, Source source, String transaction) {}
+    record Batch(UUID id, long weight, boolean wasSent, Source source, String transaction, @Nullable Instant time) {
+ /** The usual delay does not count. */
+ long waitedMs() {
+   long ms = time == null ? 0 : Duration.between(time, Instant.now()).toMillis();
+   return ms < USUAL_DELAY_MS ? 0 : ms;
+ } }
 
     /** A peer's transactions are numbered in their order. Negative for what is no name of one. */
     static long numberOf(String transaction) {
@@ -52,21 +63,20 @@ record Outbox(Session session, Installation installation) {
     }
 
     void add(UUID id, List<Changes> commits, Source source) throws SQLException {
-        add(Map.of(id, commits), source);
+        add(Map.of(id, commits), source, Map.of());
     }
 
-    void addCommits(Map<UUID, Changes> commits) throws SQLException {
-        add(Maps.transformValues(commits, List::of), Source.APPLICATIONS);
+    void addCommits(Map<UUID, Changes> commits, Map<UUID, Instant> times) throws SQLException {
+        add(Maps.transformValues(commits, List::of), Source.APPLICATIONS, times);
     }
 
-    void add(Map<UUID, List<Changes>> batches, Source source) throws SQLException {
+    private void add(Map<UUID, List<Changes>> batches, Source source, Map<UUID, Instant> times) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
         batches.forEach((id, commits) -> rows.add(List.of(
                 id,
                 commits.stream().mapToInt(commit -> commit.list().size()).sum(),
-                session.json(commits),
-                source.name())));
-        session.runEach("INSERT INTO crosswalk.outbox (id, row_count, commits, source) VALUES (?, ?, ?, ?)", rows);
+                session.json(commits), source.name(), Objects.toString(times.get(id), ""))));
+        session.runEach("INSERT INTO crosswalk.outbox (id, row_count, commits, source, since) VALUES (?, ?, ?, ?, nullif(?, '')::timestamptz)", rows);
     }
 
     void replace(UUID id, Changes commit) throws SQLException {
@@ -121,9 +131,7 @@ record Outbox(Session session, Installation installation) {
     }
 
     private List<Batch> batches(String condition) throws SQLException {
-        return session
-                .rows(
-                        "SELECT id, greatest(row_count, (octet_length(commits) / ?)::integer), sent IS NOT NULL, source, coalesce(transaction, '') FROM crosswalk.outbox WHERE "
+        Instant now = Instant.now(); return session.rows("SELECT id, greatest(row_count, (octet_length(commits) / ?)::integer), sent IS NOT NULL, source, coalesce(transaction, '')," + " concat((1000 * extract(epoch FROM statement_timestamp() - since))::bigint) FROM crosswalk.outbox WHERE "
                                 + condition + " ORDER BY sent, batch, place",
                         RowChange.CHARS_OF_A_ROW)
                 .stream()
@@ -132,7 +140,7 @@ record Outbox(Session session, Installation installation) {
                         Long.parseLong(row.get(1)),
                         row.get(2).equals("t"),
                         Source.valueOf(row.get(3)),
-                        row.get(4)))
+                        row.get(4), Longs.tryParse(row.get(5)) instanceof Long ms ? now.minusMillis(ms) : null))
                 .toList();
     }
 
@@ -152,8 +160,7 @@ record Outbox(Session session, Installation installation) {
                     id,
                     Math.max(count, (long) (json.length() / RowChange.CHARS_OF_A_ROW)),
                     batch.wasSent,
-                    part.source,
-                    ""));
+                    part.source, "", null));
             rows.add(List.of(
                     id,
                     count,

@@ -64,7 +64,7 @@ final class PeerWriter {
 
     /** It ends any parts, unless the id has been used. Gives the transaction that has the id. */
     static String commitNothing(RemoteTables remote, String id) throws IOException {
-        return post(remote, id, null, new Edit.Terms(false, false, null, List.of()), List.of());
+        return post(remote, id, null, new Edit.Terms(false, false, null, List.of(), 0), List.of());
     }
 
     /** The transaction that has this id, if the peer has taken one. The question follows a request that was never made, and so commits nothing. */
@@ -74,8 +74,7 @@ final class PeerWriter {
                     remote,
                     id,
                     null,
-                    new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString())),
-                    List.of()));
+                    new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString()), 0), List.of()));
         } catch (ApiException e) {
             if (!e.code().equals(Outcome.Refused.OUT_OF_TURN)) {
                 throw e;
@@ -105,20 +104,19 @@ final class PeerWriter {
     }
 
     /** Sends the first of these commits in one request, as far as they need no answers. */
-    CommitRun.Result sendRun(SequencedMap<UUID, Changes> commits)
+    CommitRun.Result sendRun(SequencedMap<Outbox.Batch, Changes> commits)
             throws SQLException, IOException, InterruptedException {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
         CommitRun.Result result = run.send(commits);
         outbox.markSent(result.transactions());
-        result.transactions()
-                .forEach((id, transaction) -> feed.noteSent(transaction, Objects.requireNonNull(commits.get(id))));
+        commits.forEach((batch, commit) -> { if (result.transactions().get(batch.id()) instanceof String transaction) { feed.noteSent(transaction, commit); } });
         return result;
     }
 
     /** For ids, and for what the peer has lost. These have the peer's keys already. */
     Optional<String> enter(UUID id, Changes changes) throws SQLException, IOException, InterruptedException {
         try {
-            Answer answer = commitThroughRaces(id, false, _ -> changes);
+            Answer answer = commitThroughRaces(id, 0, false, _ -> changes);
             if (answer.refusal.isEmpty()) {
                 outbox.markSent(id, changes, answer.transaction);
             }
@@ -133,7 +131,7 @@ final class PeerWriter {
     /** For a commit that cannot be parted, such as a held one. */
     Optional<String> sendWhole(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
         try {
-            return send(id, commit);
+            return send(id, commit, 0);
         } catch (ApiException e) {
             return refusalIfTooLarge(e);
         }
@@ -146,10 +144,10 @@ final class PeerWriter {
         return Optional.of(String.valueOf(e.getMessage()));
     }
 
-    Optional<String> send(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
+    Optional<String> send(UUID id, Changes commit, long waitedMs) throws SQLException, IOException, InterruptedException {
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
 
-        Answer answer = commitThroughRaces(id, true, orphans -> {
+        Answer answer = commitThroughRaces(id, waitedMs, true, orphans -> {
             orphans.addAll(crossing.orphans());
             return feed.pending().translate(crossing.onward(), orphans);
         });
@@ -157,7 +155,7 @@ final class PeerWriter {
             noteSent(id, crossing, answer.transaction);
         } else if (answer.isAboutChildren
                 && inPlace(commit).passedKeys().size() < commit.passedKeys().size()) {
-            return send(id, inPlace(commit));
+            return send(id, inPlace(commit), waitedMs);
         }
         return answer.refusal;
     }
@@ -180,7 +178,7 @@ final class PeerWriter {
         });
     }
 
-    private Answer commitThroughRaces(UUID id, boolean followsTheFeed, Translation translation)
+    private Answer commitThroughRaces(UUID id, long waitedMs, boolean followsTheFeed, Translation translation)
             throws SQLException, IOException, InterruptedException {
         PeerRows rows = new PeerRows(remote);
         List<RowChange> tried = List.of();
@@ -210,7 +208,7 @@ final class PeerWriter {
                 return new Answer(
                         list.isEmpty()
                                 ? Outbox.NO_TRANSACTION
-                                : commit(id, tried.getFirst().isFill(), orphans.isEmpty(), step, list),
+                                : commit(id, tried.getFirst().isFill(), orphans.isEmpty(), step, waitedMs, list),
                         Optional.empty(),
                         false);
             } catch (ApiException e) {
@@ -239,13 +237,13 @@ final class PeerWriter {
     }
 
     /** A hold may bring back rows that are gone, so only a commit that has all its edits may lead to one. */
-    private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, List<Edit> edits)
+    private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, long waitedMs, List<Edit> edits)
             throws IOException {
         return post(
                 remote,
                 id.toString(),
                 isFill ? "ids from PostgreSQL" : null,
-                new Edit.Terms(isWhole && !isFill, isInParts ? true : null, step, List.of()),
+                new Edit.Terms(isWhole && !isFill, isInParts ? true : null, step, List.of(), waitedMs),
                 edits);
     }
 

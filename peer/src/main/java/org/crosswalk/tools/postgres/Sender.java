@@ -113,9 +113,9 @@ final class Sender {
         return isSettled;
     }
 
-    private SequencedMap<UUID, Changes> plainOnes(
+    private SequencedMap<Outbox.Batch, Changes> plainOnes(
             Collection<Outbox.Batch> batches, Function<Outbox.Batch, List<Changes>> commits) {
-        SequencedMap<UUID, Changes> plain = new LinkedHashMap<>();
+        SequencedMap<Outbox.Batch, Changes> plain = new LinkedHashMap<>();
         for (Outbox.Batch batch : batches) {
             Changes changes = Changes.inTurn(commits.apply(batch));
             if (batch.wasSent()
@@ -125,7 +125,7 @@ final class Sender {
                     || !holds.isClearOf(changes)) {
                 break;
             }
-            plain.put(batch.id(), changes);
+            plain.put(batch, changes);
         }
         return plain;
     }
@@ -171,7 +171,7 @@ final class Sender {
                     || holds.settle(
                             id,
                             commits,
-                            batch.source() == Outbox.Source.FORGOTTEN ? writer::noteForgotten : writer::send);
+                            batch.source() == Outbox.Source.FORGOTTEN ? writer::noteForgotten : (_, changes) -> writer.send(id, changes, batch.waitedMs()));
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;

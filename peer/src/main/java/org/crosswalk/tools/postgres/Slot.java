@@ -1,5 +1,7 @@
 package org.crosswalk.tools.postgres;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
@@ -38,11 +40,13 @@ final class Slot implements AutoCloseable {
 
     private static final Duration LEAST_TIME_TO_FREEING = Duration.ofSeconds(10);
 
-    /** Freeing reads the log again from the oldest open transaction on. */
+    private static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
+
+ /** Freeing reads the log again from the oldest open transaction on. */
     private static final int PAUSE_OVER_WORK = 20;
 
     /** @param id the same whenever it is read, also in a copy of the server's disk */
-    record Commit(UUID id, List<Write> writes) {}
+    record Commit(UUID id, Instant time, List<Write> writes) {}
 
     /**
      * @param oldKey null for an insert
@@ -289,10 +293,10 @@ final class Slot implements AutoCloseable {
                 case 'C' -> {
                     readLsn = skip(message, 1 + Long.BYTES).getLong();
                     unread.reset().start();
-                    String name = installation.ownMark() + " " + readLsn + " " + message.getLong();
+                    long micros = message.getLong(); String name = installation.ownMark() + " " + readLsn + " " + micros;
                     return marks.contains(mark)
                             ? null
-                            : new Commit(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), writes);
+                            : new Commit(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), EPOCH.plus(micros, ChronoUnit.MICROS), writes);
                 }
                 case 'M' -> marks.add(string(skip(message, 1 + Long.BYTES)));
                 case 'R' -> {
