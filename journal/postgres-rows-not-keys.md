@@ -42,11 +42,18 @@ So the log is now followed as far as it fits. Following it past a rewrite of key
 | Read the log by `pg_logical_slot_peek_binary_changes` | Each call decodes again from the oldest open transaction |
 | **Stream, confirm nothing, and advance the slot by a statement** | PostgreSQL passes over a client with no flushed position. The stream is closed and opened every ten seconds |
 
-## A commit's time: not built
+## A commit's time
 
-A commit that has waited should lose to a later edit. Its stamp would have to lie before what its peer has already heard, and the editor, the holds and the seals all take an own transaction for the latest.
-Dating only the commits that meet a rival does not work, since each other one moves the peer's last stamp on. Giving just the value an earlier age misses a rival that has not arrived yet.
-Dropping the value would lose it for a campus that ranks its author higher. No code was tried, and this is no proof that it cannot be done.
+A commit that has waited should lose to a later edit.
+
+| option | outcome |
+|---|---|
+| Drop a value that has a later rival | It is lost for a campus that ranks its author higher, and a rival may not have arrived yet |
+| Give just the value an earlier age | Dozens of rules take an age for the stamp of an event |
+| Date only the commits that meet a rival | Each other one moves the peer's last stamp on |
+| **Date each back, as far as its events mean the same there** | Replay takes a late own transaction like a laptop's. It stays after the peer's last stamp, since an origin's order is promised |
+
+This was first given up, in the belief that the editor, the holds and the seals all need an own transaction to be the latest. Only the editor does, and only for the rows that it reads.
 
 ## What whole commits cost
 

@@ -5,7 +5,5 @@
 | how it shows | cause | test |
 |---|---|---|
 | A key that passes to another row while the log is lost takes other campuses' edits along | Nothing pairs a row whose only name is its key | `AttachedKeysTest.aKeyThatPassesOnWithoutTheLogTakesNoEditsAlong` |
-| A key that another campus corrects during a long stop leaves its unshared columns in `set_aside` | An export has no births | `AttachedKeysTest.aKeyThatIsCorrectedDuringALongStopKeepsUnsharedColumns` |
 | A row that changes its partition and another value loses others' edits | pgoutput has it as a delete and an insert | `AttachedKeysTest.aRowThatChangesItsPartitionAndAValueKeepsOthersEdits` |
-| A commit that has waited beats a later edit | It is stamped when the peer gets it | `AttachedTransactionsTest.aCommitThatHasWaitedLosesToALaterOne` |
 | A very large commit shows in parts at its own peer, and at others if that loses its disk meanwhile | Its parts are transactions, and the log does not say so | `MergedEditsTest` |

@@ -33,7 +33,8 @@ final class Attempt {
     private final Commits commits;
     private final Refusals refusals;
     private final Visibility visibility;
-    private final Tau stamp; private final long heard;
+    private final Tau stamp;
+    private final long heard;
     private final Replay replay;
     private final Editor editor;
     private final Arrival arrival;
@@ -42,14 +43,16 @@ final class Attempt {
     record Result(Tau stamp, Intake.Accepted request, List<Change> changes, Arrival arrival, Firing firing) {}
 
     private @Nullable Result result;
-    private boolean hasApplied; private Tau bound = Tau.NONE;
+    private boolean hasApplied;
+    private Tau bound = Tau.NONE;
 
     Attempt(Core core, Replay replay, Visibility visibility, Constraints constraints, Tau stamp) {
         plan = core.plan;
         steps = core.steps;
         commits = core.commits;
         refusals = core.delivery.refusals;
-        this.stamp = stamp; heard = core.meta.clock;
+        this.stamp = stamp;
+        heard = core.meta.clock;
         this.visibility = visibility;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
@@ -88,10 +91,12 @@ final class Attempt {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
         if (accepted.terms().waitedMs() > 0 && stamp.clock() < heard) {
-   bound = EarliestStamp.boundOf(stamp, changes, accepted.expects(), plan, replay.rows, visibility.tables());
-   if (bound.isSome()) { return new Outcome.Refused("too_early", "it must come after " + bound); }
- }
- OwnEdits limits = new OwnEdits(plan, replay.rows, refusals, stamp, changes);
+            bound = EarliestStamp.boundOf(stamp, changes, accepted.expects(), plan, replay.rows, visibility.tables());
+            if (bound.isSome()) {
+                return new Outcome.Refused("too_early", "it must come after " + bound);
+            }
+        }
+        OwnEdits limits = new OwnEdits(plan, replay.rows, refusals, stamp, changes);
         if (limits.checkBefore(visibility.tables()) instanceof Outcome.Refused refusal) {
             return refusal;
         }
@@ -106,9 +111,11 @@ final class Attempt {
     }
 
     /** If its stamp was dated back too far: what it has to come after. */
- Tau bound() { return bound; }
+    Tau bound() {
+        return bound;
+    }
 
- Result result() {
+    Result result() {
         return requireNonNull(result);
     }
 

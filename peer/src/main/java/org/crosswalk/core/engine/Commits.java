@@ -1,6 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.model.network.Edition;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Signature;
+import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,8 @@ final class Commits {
             bound = attempt.bound();
         }
         Outcome outcome = commit(submission, attemptAt(core.clock.forTransaction(core.delivery.wallMs())));
-        if (outcome instanceof Outcome.Refused && !Edit.Terms.in(submission.edits()).equals(Edit.Terms.USUAL)) {
+        if (outcome instanceof Outcome.Refused
+                && !Edit.Terms.in(submission.edits()).equals(Edit.Terms.USUAL)) {
             core.meta.lastStamp = last;
         }
         return outcome;
@@ -85,7 +86,9 @@ final class Commits {
 
     /** An old copy of the disk would not know its last stamp. A campus judges a laptop's edit by what that had been sent. */
     private boolean mayDateBack() {
-        return core.delivery.hasMetNeighbour() && !core.delivery.isOldCopy() && core.plan.network.peer(core.plan.peers.get(core.plan.self)).link() != null;
+        return core.delivery.hasMetNeighbour()
+                && !core.delivery.isOldCopy()
+                && core.plan.network.peer(core.plan.peers.get(core.plan.self)).link() != null;
     }
 
     private Attempt attemptAt(Tau stamp) {

@@ -43,7 +43,8 @@ public final class StampClock {
     /** For a transaction that was made a while ago. It comes after the last own one and after {@code seen}, but maybe not after all that has been heard. */
     public Tau datedBack(long wallMs, long waitedMs, Tau seen) {
         long now = earliest(wallMs);
-        long then = Math.max(Tau.clockAt(wallMs - waitedMs), Tau.max(meta.lastStamp, seen).clock() + 1);
+        long then = Math.max(
+                Tau.clockAt(wallMs - waitedMs), Tau.max(meta.lastStamp, seen).clock() + 1);
         long heard = meta.clock;
         Tau stamp = take(from(isRestored || isFarAhead ? now : Math.min(then, now)));
         meta.clock = Math.max(meta.clock, heard);

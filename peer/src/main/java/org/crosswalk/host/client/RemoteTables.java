@@ -190,7 +190,10 @@ public record RemoteTables(
         if (!terms.after().isEmpty()) {
             out.writeStringField("after", terms.after().getLast());
         }
-        if (terms.waitedMs() > 0) { out.writeNumberField("waited_ms", terms.waitedMs()); } if (reason != null) {
+        if (terms.waitedMs() > 0) {
+            out.writeNumberField("waited_ms", terms.waitedMs());
+        }
+        if (reason != null) {
             out.writeStringField("reason", reason);
         }
         out.writeArrayFieldStart("edits");

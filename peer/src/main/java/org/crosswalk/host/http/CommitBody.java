@@ -50,7 +50,8 @@ record CommitBody(
         String reason = "";
         boolean orHold = false;
         Boolean more = null;
-        Long keysAsOf = null; long waitedMs = 0;
+        Long keysAsOf = null;
+        long waitedMs = 0;
         List<Edit> edits = new ArrayList<>();
         AtomicReference<@Nullable ApiError> refusal = new AtomicReference<>();
         if (!in.hasToken(JsonToken.START_OBJECT)) {
@@ -64,11 +65,13 @@ record CommitBody(
                 case "or_hold" -> orHold = EditReader.flag(in, field);
                 case "more" -> more = EditReader.flag(in, field);
                 case "keys_as_of" -> keysAsOf = in.getLongValue();
-                case "waited_ms" -> waitedMs = in.getLongValue(); case "after" -> after = List.of(id(in));
+                case "waited_ms" -> waitedMs = in.getLongValue();
+                case "after" -> after = List.of(id(in));
                 case "edits" -> edits = edits(in, peer, found -> refusal.compareAndSet(null, found));
                 default ->
-                    throw new MalformedException("unknown field '" + field
-                            + "'; the fields are 'id', 'reason', 'or_hold', 'more', 'keys_as_of', 'after', 'waited_ms' and 'edits'");
+                    throw new MalformedException(
+                            "unknown field '" + field
+                                    + "'; the fields are 'id', 'reason', 'or_hold', 'more', 'keys_as_of', 'after', 'waited_ms' and 'edits'");
             }
         }
 
@@ -91,7 +94,8 @@ record CommitBody(
     CommitBody by(Rights rights) {
         for (Edit edit : edits) {
             if (edit instanceof Edit.Terms || (edit instanceof Edit.Expect expect && expect.recognisedBy() != null)) {
-                throw new ForbiddenException("give 'or_hold', 'more', 'keys_as_of', 'after', 'waited_ms' or 'recognised_by'");
+                throw new ForbiddenException(
+                        "give 'or_hold', 'more', 'keys_as_of', 'after', 'waited_ms' or 'recognised_by'");
             }
             if (edit instanceof Edit.Expect expect) {
                 rights.requireReadable(

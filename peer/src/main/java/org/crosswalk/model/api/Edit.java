@@ -87,7 +87,8 @@ public sealed interface Edit {
             boolean orHold,
             @Nullable Boolean more,
             @Nullable Long keysAsOf,
-            List<String> after, long waitedMs) implements Edit {
+            List<String> after,
+            long waitedMs) implements Edit {
         public static final Terms USUAL = new Terms(false, null, null, List.of(), 0);
 
         public static Terms in(List<Edit> edits) {

@@ -220,7 +220,7 @@ final class Arrivals {
                 PeerWriter.commitNothing(remote, UUID.randomUUID().toString()));
         feed.open(remote.client().lastEventId());
         try (Session other = new Session(database)) {
-            PeerCopy copy = new PeerCopy(other, installation);
+            PeerCopy copy = new PeerCopy(other, installation, rows);
             for (SharedTable shared : installation.tables().values()) {
                 rows.scan(shared, "Reading the peer's", reporter, some -> copy.add(shared, some));
             }

@@ -35,7 +35,8 @@ final class CommitRun {
     private final Outbox outbox;
     private final PeerFeed feed;
     private final List<Lane> arrivals;
-    private final boolean isInParts; private final @Nullable Long step;
+    private final boolean isInParts;
+    private final @Nullable Long step;
     private final Set<RowKey> written = new HashSet<>();
 
     /** Only the peer's steps will tell which rows have these keys. */
@@ -47,7 +48,8 @@ final class CommitRun {
         this.outbox = outbox;
         this.feed = feed;
         this.arrivals = arrivals;
-        this.isInParts = isInParts; step = feed.readForACommit();
+        this.isInParts = isInParts;
+        step = feed.readForACommit();
     }
 
     Result send(SequencedMap<Outbox.Batch, Changes> commits) throws SQLException, IOException {
@@ -126,7 +128,13 @@ final class CommitRun {
             byte[] body = Json.bytes(out -> {
                 out.writeStartArray();
                 for (int i = 0; i < run.size(); i++) {
-                    Edit.Terms terms = new Edit.Terms(true, isInParts ? true : null, step, List.of(), batches.get(i).waitedMs()); RemoteTables.write(out, batches.get(i).id().toString(), null, terms, run.get(i));
+                    Edit.Terms terms = new Edit.Terms(
+                            true,
+                            isInParts ? true : null,
+                            step,
+                            List.of(),
+                            batches.get(i).waitedMs());
+                    RemoteTables.write(out, batches.get(i).id().toString(), null, terms, run.get(i));
                 }
                 out.writeEndArray();
             });

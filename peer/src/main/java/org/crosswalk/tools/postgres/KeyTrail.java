@@ -54,6 +54,12 @@ final class KeyTrail {
         }
     }
 
+    /** For a table of which nothing else is known. */
+    void noteMoved(RowKey first, RowKey now) {
+        vacated.put(first.table(), first.values());
+        firstKeys.put(now, first);
+    }
+
     /** If a row of the base had this key and has not been seen to leave, the keys have been rewritten. */
     void noteInserted(RowKey key) {
         if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {

@@ -1,8 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.time.Instant;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -10,12 +7,15 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commits that PostgreSQL has acknowledged, until two peers have them. A batch is a commit or part of a comparison, and is one transaction. A round is
@@ -27,7 +27,7 @@ record Outbox(Session session, Installation installation) {
 
     private static final long USUAL_DELAY_MS = 1_000;
 
- private static final String SENT = """
+    private static final String SENT = """
             transaction = ?, sent = nextval('crosswalk.outbox_batch_seq'), since = now(), round = (SELECT round FROM crosswalk.state) WHERE id = ?""";
 
     /** Where the changes of a batch come from. */
@@ -50,12 +50,19 @@ record Outbox(Session session, Installation installation) {
      * @param wasSent the peer has taken it once, and may have lost it
      * @param time of a commit in the log, by this machine's clock
      */
-    record Batch(UUID id, long weight, boolean wasSent, Source source, String transaction, @Nullable Instant time) {
- /** The usual delay does not count. */
- long waitedMs() {
-   long ms = time == null ? 0 : Duration.between(time, Instant.now()).toMillis();
-   return ms < USUAL_DELAY_MS ? 0 : ms;
- } }
+    record Batch(
+            UUID id,
+            long weight,
+            boolean wasSent,
+            Source source,
+            String transaction,
+            @Nullable Instant time) {
+        /** The usual delay does not count. */
+        long waitedMs() {
+            long ms = time == null ? 0 : Duration.between(time, Instant.now()).toMillis();
+            return ms < USUAL_DELAY_MS ? 0 : ms;
+        }
+    }
 
     /** A peer's transactions are numbered in their order. Negative for what is no name of one. */
     static long numberOf(String transaction) {
@@ -75,8 +82,12 @@ record Outbox(Session session, Installation installation) {
         batches.forEach((id, commits) -> rows.add(List.of(
                 id,
                 commits.stream().mapToInt(commit -> commit.list().size()).sum(),
-                session.json(commits), source.name(), Objects.toString(times.get(id), ""))));
-        session.runEach("INSERT INTO crosswalk.outbox (id, row_count, commits, source, since) VALUES (?, ?, ?, ?, nullif(?, '')::timestamptz)", rows);
+                session.json(commits),
+                source.name(),
+                Objects.toString(times.get(id), ""))));
+        session.runEach(
+                "INSERT INTO crosswalk.outbox (id, row_count, commits, source, since) VALUES (?, ?, ?, ?, nullif(?, '')::timestamptz)",
+                rows);
     }
 
     void replace(UUID id, Changes commit) throws SQLException {
@@ -131,7 +142,11 @@ record Outbox(Session session, Installation installation) {
     }
 
     private List<Batch> batches(String condition) throws SQLException {
-        Instant now = Instant.now(); return session.rows("SELECT id, greatest(row_count, (octet_length(commits) / ?)::integer), sent IS NOT NULL, source, coalesce(transaction, '')," + " concat((1000 * extract(epoch FROM statement_timestamp() - since))::bigint) FROM crosswalk.outbox WHERE "
+        Instant now = Instant.now();
+        return session
+                .rows(
+                        "SELECT id, greatest(row_count, (octet_length(commits) / ?)::integer), sent IS NOT NULL, source, coalesce(transaction, ''),"
+                                + " concat((1000 * extract(epoch FROM statement_timestamp() - since))::bigint) FROM crosswalk.outbox WHERE "
                                 + condition + " ORDER BY sent, batch, place",
                         RowChange.CHARS_OF_A_ROW)
                 .stream()
@@ -140,7 +155,8 @@ record Outbox(Session session, Installation installation) {
                         Long.parseLong(row.get(1)),
                         row.get(2).equals("t"),
                         Source.valueOf(row.get(3)),
-                        row.get(4), Longs.tryParse(row.get(5)) instanceof Long ms ? now.minusMillis(ms) : null))
+                        row.get(4),
+                        Longs.tryParse(row.get(5)) instanceof Long ms ? now.minusMillis(ms) : null))
                 .toList();
     }
 
@@ -160,7 +176,9 @@ record Outbox(Session session, Installation installation) {
                     id,
                     Math.max(count, (long) (json.length() / RowChange.CHARS_OF_A_ROW)),
                     batch.wasSent,
-                    part.source, "", null));
+                    part.source,
+                    "",
+                    null));
             rows.add(List.of(
                     id,
                     count,

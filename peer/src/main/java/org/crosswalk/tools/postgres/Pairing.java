@@ -211,14 +211,13 @@ final class Pairing {
     private String link(SharedTable shared, String old, String fresh) throws SQLException {
         String links = "pg_temp.links_" + shared.oid();
         session.run("CREATE TEMPORARY TABLE " + links + " (o bigint UNIQUE, n bigint UNIQUE) ON COMMIT DROP");
-        String byTheTrail =
-                "INSERT INTO %s SELECT o, n FROM %s v JOIN %s t ON (%s) = (%s) WHERE NOT replaced ON CONFLICT DO NOTHING"
-                        .formatted(
-                                links,
-                                old,
-                                fresh,
-                                each(shared.key(), i -> "k" + i),
-                                each(shared.key(), i -> "t" + i + "::text"));
+        String byTheTrail = "INSERT INTO %s SELECT o, n FROM %s v JOIN %s t ON (%s) = (%s) WHERE NOT replaced"
+                .formatted(
+                        links,
+                        old,
+                        fresh,
+                        each(shared.key(), i -> "k" + i),
+                        each(shared.key(), i -> "t" + i + "::text"));
         KeyTrail.Certainty certainty = trail.certainty(shared);
         // A wider type leaves each key in use. A rewrite of the keys hardly does.
         boolean hasAllKeys = !exists("SELECT %s FROM %s EXCEPT SELECT %s FROM %s"
@@ -227,7 +226,11 @@ final class Pairing {
                 || (certainty == KeyTrail.Certainty.KEYS_AND_NAMES_ALTERED
                         && hasAllKeys
                         && !hasParentsThatLeft(shared))) {
-            session.run(byTheTrail);
+            session.run(byTheTrail + " ON CONFLICT DO NOTHING");
+        } else if (certainty == KeyTrail.Certainty.NONE) {
+            session.run(byTheTrail
+                    + " AND (%s) <> (%s)"
+                            .formatted(each(shared.key(), i -> "k" + i), each(shared.key(), i -> "v" + i + "::text")));
         } else if (certainty == KeyTrail.Certainty.KEYS_ALTERED
                 && !hasAllKeys
                 && shared.naming().names().isEmpty()) {
@@ -252,7 +255,7 @@ final class Pairing {
                             each(needed, i -> "t" + i)));
         }
         if (certainty != KeyTrail.Certainty.NONE && hasAllKeys) {
-            session.run(byTheTrail);
+            session.run(byTheTrail + " ON CONFLICT DO NOTHING");
         }
         session.run("ANALYZE " + links);
         return links;

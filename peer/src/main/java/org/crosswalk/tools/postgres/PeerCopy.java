@@ -1,10 +1,12 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,12 +24,14 @@ final class PeerCopy {
     private static final int TRIES_WHILE_OTHERS_WAIT = 5;
 
     private final Session copy;
+    private final PastMoves moves;
     private final Installation installation;
 
     /** The rows that PostgreSQL cannot store as they are. */
     private final Map<RowKey, List<Value>> unfit = new LinkedHashMap<>();
 
-    PeerCopy(Session copy, Installation installation) throws SQLException {
+    PeerCopy(Session copy, Installation installation, PeerRows peer) throws SQLException {
+        moves = new PastMoves(peer);
         this.copy = copy;
         this.installation = installation;
         copy.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
@@ -92,7 +96,7 @@ final class PeerCopy {
         var _ = new Differences(
                         copy,
                         installation,
-                        new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, new KeyTrail(Map.of())),
+                        new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), reporter)),
                         part -> {
                             settle(part, holds, patientWriter);
                             if (isFirst) {
@@ -102,6 +106,31 @@ final class PeerCopy {
                 .read("Writing PostgreSQL", reporter);
         // A row may have been refused for want of a later part.
         holds.retry(patientWriter);
+    }
+
+    /** Only a row with unshared columns loses anything if its new key is taken for another row. */
+    private KeyTrail trail(UnsharedValues unshared, Reporter reporter) throws SQLException, IOException {
+        KeyTrail trail = new KeyTrail(Map.of());
+        for (SharedTable shared : Iterables.filter(installation.tables().values(), unshared::areIn)) {
+            String cells = shared.each(shared.all(), "v.#", ", ");
+            try (ResultSet rows = copy.open(
+                    "SELECT %1$s FROM %2$s v LEFT JOIN %3$s t ON %4$s WHERE ROW(%1$s)::text <> ROW(%5$s)::text"
+                            .formatted(
+                                    cells,
+                                    shared.base(),
+                                    copyOf(shared).name(),
+                                    shared.sameKey(),
+                                    shared.each(shared.all(), "t.#", ", ")))) {
+                while (rows.next()) {
+                    List<Value> row = Objects.requireNonNull(shared.row(rows, 0));
+                    if (moves.newKeyOf(shared, row) instanceof RowKey key) {
+                        trail.noteMoved(shared.keyOf(row), key);
+                    }
+                    reporter.noteMove();
+                }
+            }
+        }
+        return trail;
     }
 
     /** The changes of the unfit rows, and of those whose bases have held commits. The copy then agrees with the bases under their keys. */

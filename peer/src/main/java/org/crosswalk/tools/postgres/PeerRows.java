@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,13 +30,18 @@ import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Reads whole rows from the peer. */
 record PeerRows(RemoteTables remote) {
     private static final int KEYS_A_QUERY = 500;
 
     /** An entry of the history. */
-    record Past(String transaction, RowChange change) {}
+    record Past(
+            String transaction,
+            Instant time,
+            RowChange change,
+            @Nullable RowKey movedFrom) {}
 
     interface Reader {
         void read(List<RowChange> rows) throws SQLException, IOException, InterruptedException;
@@ -74,24 +80,49 @@ record PeerRows(RemoteTables remote) {
 
     /** What has happened under a key, oldest first. */
     List<Past> history(SharedTable shared, RowKey key) throws IOException {
+        return history(
+                shared,
+                Map.of(
+                        "key",
+                        new String(
+                                Json.bytes(out -> ValueJson.writeKey(out, shared.table(), key.values())),
+                                StandardCharsets.UTF_8)));
+    }
+
+    /** All that the transaction of an entry has done in its table. */
+    List<Past> historyBeside(Past entry) throws IOException {
+        return history(
+                        entry.change.shared(),
+                        Map.of(
+                                "since",
+                                entry.time.toString(),
+                                "until",
+                                entry.time.plusMillis(1).toString()))
+                .stream()
+                .filter(other -> other.transaction.equals(entry.transaction))
+                .toList();
+    }
+
+    private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException {
         List<Past> entries = new ArrayList<>();
-        Map<String, String> question = new HashMap<>(Map.of(
-                "table",
-                key.table(),
-                "key",
-                new String(
-                        Json.bytes(out -> ValueJson.writeKey(out, shared.table(), key.values())),
-                        StandardCharsets.UTF_8)));
+        Map<String, String> question = new HashMap<>(limits);
+        question.put("table", shared.table().name());
         try {
             do {
                 JsonNode page = remote.client().history(question);
                 for (JsonNode entry : page.path("history")) {
                     entries.add(new Past(
                             entry.path("transaction").asText(),
+                            Instant.parse(entry.path("time").asText()),
                             new RowChange(
                                     shared,
                                     ChangeJson.row(shared, entry.path("before")),
-                                    ChangeJson.row(shared, entry.path("after")))));
+                                    ChangeJson.row(shared, entry.path("after"))),
+                            entry.has("moved_from")
+                                    ? new RowKey(
+                                            shared.table().name(),
+                                            ChangeJson.values(shared, shared.key(), entry.path("moved_from")))
+                                    : null));
                 }
                 question.compute("after", (_, _) -> page.path("next").textValue());
             } while (question.containsKey("after"));

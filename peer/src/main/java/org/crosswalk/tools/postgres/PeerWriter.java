@@ -1,10 +1,14 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -30,6 +34,7 @@ final class PeerWriter {
     private final Outbox outbox;
     private final PeerFeed feed;
     private final List<Lane> arrivals;
+    private final PastMoves pastMoves;
     private boolean isInParts;
 
     /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
@@ -46,6 +51,7 @@ final class PeerWriter {
         this.outbox = outbox;
         this.feed = feed;
         this.arrivals = arrivals;
+        pastMoves = new PastMoves(new PeerRows(remote));
     }
 
     RemoteTables remote() {
@@ -74,7 +80,8 @@ final class PeerWriter {
                     remote,
                     id,
                     null,
-                    new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString()), 0), List.of()));
+                    new Edit.Terms(false, false, null, List.of(UUID.randomUUID().toString()), 0),
+                    List.of()));
         } catch (ApiException e) {
             if (!e.code().equals(Outcome.Refused.OUT_OF_TURN)) {
                 throw e;
@@ -109,7 +116,11 @@ final class PeerWriter {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
         CommitRun.Result result = run.send(commits);
         outbox.markSent(result.transactions());
-        commits.forEach((batch, commit) -> { if (result.transactions().get(batch.id()) instanceof String transaction) { feed.noteSent(transaction, commit); } });
+        commits.forEach((batch, commit) -> {
+            if (result.transactions().get(batch.id()) instanceof String transaction) {
+                feed.noteSent(transaction, commit);
+            }
+        });
         return result;
     }
 
@@ -144,7 +155,8 @@ final class PeerWriter {
         return Optional.of(String.valueOf(e.getMessage()));
     }
 
-    Optional<String> send(UUID id, Changes commit, long waitedMs) throws SQLException, IOException, InterruptedException {
+    Optional<String> send(UUID id, Changes commit, long waitedMs)
+            throws SQLException, IOException, InterruptedException {
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
 
         Answer answer = commitThroughRaces(id, waitedMs, true, orphans -> {
@@ -183,10 +195,13 @@ final class PeerWriter {
         PeerRows rows = new PeerRows(remote);
         List<RowChange> tried = List.of();
         Edits edits = null;
+        Map<RowKey, RowKey> newKeys = new HashMap<>();
         for (int tries = 1; ; ) {
             List<RowChange> orphans = new ArrayList<>();
             Long step = followsTheFeed ? feed.readForACommit() : null;
-            Changes changes = translation.now(orphans);
+            Changes changes = translation
+                    .now(orphans)
+                    .map(change -> newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change);
             if (edits == null || !changes.list().equals(tried)) {
                 tried = changes.list();
                 edits = new Edits(
@@ -222,6 +237,9 @@ final class PeerWriter {
                     for (int place : e.edits()) {
                         edits.noteGone((Edit.Expect) list.get(place));
                     }
+                    if (followsTheFeed && step == null && newKeys.isEmpty()) {
+                        newKeys.putAll(newKeysOf(edits.orphans(), changes));
+                    }
                 } else if (RACES.contains(e.code()) && tries++ < TRIES_IN_A_RACE) {
                     edits.lookUp(rows);
                 } else {
@@ -236,8 +254,22 @@ final class PeerWriter {
         }
     }
 
+    /** Without the stream, a row that seems to be gone may only have got another key. */
+    private Map<RowKey, RowKey> newKeysOf(List<RowChange> gone, Changes commit) throws IOException {
+        BiMap<RowKey, RowKey> keys = HashBiMap.create();
+        for (RowChange change : gone) {
+            if (pastMoves.newKeyOf(change.shared(), Objects.requireNonNull(change.before())) instanceof RowKey key
+                    && !keys.containsValue(key)) {
+                keys.put(change.key(), key);
+            }
+        }
+        while (keys.values().removeIf(key -> commit.from(key) != null && !keys.containsKey(key))) {}
+        return keys;
+    }
+
     /** A hold may bring back rows that are gone, so only a commit that has all its edits may lead to one. */
-    private String commit(UUID id, boolean isFill, boolean isWhole, @Nullable Long step, long waitedMs, List<Edit> edits)
+    private String commit(
+            UUID id, boolean isFill, boolean isWhole, @Nullable Long step, long waitedMs, List<Edit> edits)
             throws IOException {
         return post(
                 remote,

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
@@ -27,13 +28,15 @@ final class Reattachment {
     /** The number of the transaction with which it was last detached, or 0. */
     private final long detached;
 
+    private final long attached;
+
     /** The peer's log remembers the ids of requests, also after a lost disk. All installations use one id, each just after its own. */
     Reattachment(Outbox outbox, RemoteTables remote) throws IOException {
         this.outbox = outbox;
         peer = new PeerRows(remote);
-        long own = Outbox.numberOf(PeerWriter.commitNothing(
+        attached = Outbox.numberOf(PeerWriter.commitNothing(
                 remote, "attached PostgreSQL " + outbox.installation().ownMark()));
-        wasAttachedBefore = Outbox.numberOf(PeerWriter.commitNothing(remote, "attached PostgreSQL")) < own;
+        wasAttachedBefore = Outbox.numberOf(PeerWriter.commitNothing(remote, "attached PostgreSQL")) < attached;
         detached =
                 detachments(remote).stream().mapToLong(Outbox::numberOf).max().orElse(0);
     }
@@ -63,6 +66,14 @@ final class Reattachment {
             SharedTable shared = insert.shared();
             List<Value> own = Objects.requireNonNull(insert.after());
             List<Value> there = present.get(insert.key());
+            if (there == null
+                    ? hasLeft(insert.newParents())
+                    : !different(shared, there, own).isEmpty()
+                            && shared.naming().mayBeOne(own, there)
+                            && hasLeft(List.of(insert.key()))) {
+                outdated.add(insert);
+                continue;
+            }
             if (there == null || !isOneRow(insert, there)) {
                 if (isGone(insert)) {
                     outdated.add(insert);
@@ -150,6 +161,23 @@ final class Reattachment {
                         .limit(1)
                         .anyMatch(past -> past.change().before() instanceof List<Value> then
                                 && shared.naming().mayBeOne(own, then));
+    }
+
+    /** Whether a row that the database had when it left has lost one of these keys, and the database has put no other there. */
+    private boolean hasLeft(List<RowKey> keys) throws IOException {
+        for (RowKey key : Iterables.filter(keys, key -> detached > 0 && key.isReal())) {
+            List<PeerRows.Past> since = peer.history(outbox.installation().table(key.table()), key).stream()
+                    .filter(past -> Outbox.numberOf(past.transaction()) > detached)
+                    .toList();
+            if (since.stream().anyMatch(past -> past.change().after() == null)
+                    && since.getFirst().change().before() != null
+                    && since.stream()
+                            .noneMatch(past ->
+                                    peer.isOwn(past.transaction()) && Outbox.numberOf(past.transaction()) > attached)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The peer's row of that name, if PostgreSQL has only given it another key. */

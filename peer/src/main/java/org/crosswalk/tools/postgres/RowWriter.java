@@ -51,6 +51,10 @@ final class RowWriter implements RefusedTransactions.Side {
         foreignKeys = new ForeignKeys(session, installation);
     }
 
+    UnsharedValues unshared() {
+        return unshared;
+    }
+
     /** Whether the bases have commits that are neither sent nor held. */
     boolean hasTakenCommits() {
         return !capture.waiting().isEmpty();

@@ -171,7 +171,9 @@ final class Sender {
                     || holds.settle(
                             id,
                             commits,
-                            batch.source() == Outbox.Source.FORGOTTEN ? writer::noteForgotten : (_, changes) -> writer.send(id, changes, batch.waitedMs()));
+                            batch.source() == Outbox.Source.FORGOTTEN
+                                    ? writer::noteForgotten
+                                    : (_, changes) -> writer.send(id, changes, batch.waitedMs()));
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;

@@ -1,7 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +9,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class Slot implements AutoCloseable {
 
     private static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
 
- /** Freeing reads the log again from the oldest open transaction on. */
+    /** Freeing reads the log again from the oldest open transaction on. */
     private static final int PAUSE_OVER_WORK = 20;
 
     /** @param id the same whenever it is read, also in a copy of the server's disk */
@@ -293,10 +293,14 @@ final class Slot implements AutoCloseable {
                 case 'C' -> {
                     readLsn = skip(message, 1 + Long.BYTES).getLong();
                     unread.reset().start();
-                    long micros = message.getLong(); String name = installation.ownMark() + " " + readLsn + " " + micros;
+                    long micros = message.getLong();
+                    String name = installation.ownMark() + " " + readLsn + " " + micros;
                     return marks.contains(mark)
                             ? null
-                            : new Commit(UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)), EPOCH.plus(micros, ChronoUnit.MICROS), writes);
+                            : new Commit(
+                                    UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)),
+                                    EPOCH.plus(micros, ChronoUnit.MICROS),
+                                    writes);
                 }
                 case 'M' -> marks.add(string(skip(message, 1 + Long.BYTES)));
                 case 'R' -> {

@@ -60,8 +60,12 @@ final class UnsharedValues {
         }
     }
 
+    boolean areIn(SharedTable shared) {
+        return columns.containsKey(shared.oid());
+    }
+
     /** A comparison takes a later row under a key for an update, which would leave it the unshared columns of the earlier one. */
-    Changes withReplacements(Changes compared) throws IOException {
+    Changes withReplacements(Changes compared) throws SQLException, IOException {
         List<RowChange> changes = new ArrayList<>();
         for (RowChange change : compared.list()) {
             if (change.staysPut()
@@ -76,15 +80,21 @@ final class UnsharedValues {
         return Changes.of(changes);
     }
 
-    /** Whether the key has been empty at the peer, and has not had one of the row's values since. */
-    private boolean isOfAnEarlierRow(RowChange update, List<Value> row) throws IOException {
+    /** Whether the key has been empty at the peer or got its present row, and has not had one of the row's values since. */
+    private boolean isOfAnEarlierRow(RowChange update, List<Value> row) throws SQLException, IOException {
         List<Integer> telling = update.changedColumns().stream()
                 .filter(i -> row.get(i).isReal() && update.shared().tellsRowsApart(i, row.get(i)))
                 .toList();
         List<Integer> unseen = new ArrayList<>();
+        Set<String> supports = telling.isEmpty() ? Set.of() : inserts(update, false);
+        boolean hasCome = false;
         for (PeerRows.Past past : telling.isEmpty()
                 ? List.<PeerRows.Past>of()
                 : new PeerRows(remote).history(update.shared(), update.key())) {
+            if (!hasCome && supports.contains(past.transaction())) {
+                hasCome = true;
+                unseen = past.change().isUpdate() ? new ArrayList<>(telling) : unseen;
+            }
             if (past.change().after() instanceof List<Value> had
                     && update.key().equals(past.change().newKey())) {
                 unseen.removeIf(i -> had.get(i).equals(row.get(i)));

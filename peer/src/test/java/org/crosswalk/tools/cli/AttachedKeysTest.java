@@ -235,7 +235,6 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("without the peer's stream, nothing pairs a row whose only name is its key")
     void aKeyThatIsCorrectedDuringALongStopKeepsUnsharedColumns() throws Exception {
         south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
         attach("north");
@@ -549,5 +548,40 @@ class AttachedKeysTest extends WithLikeCampuses {
 
         awaitAtBoth(GUESTS, "S2|Cy||");
         assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("late");
+    }
+
+    @Test
+    void rowsAndWaitingEditsFollowKeysThatPassOnDuringALongStop() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob'), ('S8', 'Ed')");
+        attach("north");
+        stopForLong();
+        south("UPDATE guest SET number = 'S3' WHERE number = 'S2'; UPDATE guest SET number = 'S2' WHERE number = 'S1'");
+        south(
+                "DELETE FROM guest WHERE number = 'S8'; INSERT INTO guest (number, name) VALUES ('S1', 'Cy'), ('S8', 'Fay')");
+        south("UPDATE guest SET number = 'S4', name = 'Bo' WHERE number = 'S3'");
+        north("UPDATE guest SET remark = name, by_north = 'first'");
+        north("UPDATE guest SET by_north = name");
+
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S1|Cy||", "S2|Ann|Ann|", "S4|Bo|Bob|", "S8|Fay||");
+        assertThat(north("SELECT name, remark FROM guest ORDER BY number")).isEqualTo("Cy|\nAnn|Ann\nBo|Bob\nFay|");
+    }
+
+    @Test
+    void aGradeThatIsEnteredWhileDetachedGoesToNoLaterOwnerOfItsNumber() throws Exception {
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        assertThat(detach().exitCode()).isZero();
+
+        north(
+                "INSERT INTO exam (student, term, name) SELECT id, 1, name FROM student; UPDATE student SET by_north = 'on Ann'");
+        south("DELETE FROM student");
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Bob')");
+        attach("north");
+
+        awaitAtBoth(EXAMS, "S1|Bob||");
+        assertThat(north("SELECT count(by_north) FROM student")).isEqualTo("0");
+        assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("on Ann", "exam");
     }
 }

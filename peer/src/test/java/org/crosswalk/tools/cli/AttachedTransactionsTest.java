@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One commit is one transaction, both ways, and one that is refused keeps no other back. */
 class AttachedTransactionsTest extends WithLikeCampuses {
@@ -30,14 +29,14 @@ class AttachedTransactionsTest extends WithLikeCampuses {
     }
 
     @Test
-    
     void aCommitThatHasWaitedLosesToALaterOne() throws Exception {
         sql("south", "INSERT INTO sitting (id, seats) VALUES (1, 5)");
         attach("south");
         awaitAtPeer("north", "SELECT seats FROM sitting", "5");
         stopAttach("south");
 
-        sql("south", "UPDATE sitting SET seats = 6"); sql("south", """
+        sql("south", "UPDATE sitting SET seats = 6");
+        sql("south", """
                 CREATE FUNCTION age() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.since = NEW.since - interval '1 hour'; RETURN NEW; END $$;
                 CREATE TRIGGER an_hour_passes BEFORE INSERT ON crosswalk.outbox FOR EACH ROW EXECUTE FUNCTION age();
                 ALTER TABLE crosswalk.outbox ENABLE ALWAYS TRIGGER an_hour_passes""");

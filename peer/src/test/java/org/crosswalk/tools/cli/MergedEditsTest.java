@@ -177,13 +177,14 @@ class MergedEditsTest extends WithRegistry {
     void aTransactionThatHasWaitedCompetesWithItsOwnTimeButBeatsWhatItSaw() throws Exception {
         registry.commit("east", "INSERT INTO exam VALUES (1, 5, 'A'), (2, 5, 'A')");
         registry.commit("east", "UPDATE exam SET grade = 6");
-        String regrade = "{'waited_ms': 86400000, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %d}, 'row': {'grade': %d}, 'or_merge': true},"
-                + " {'op': 'update', 'table': 'exam', 'key': {'id': %1$d}, 'set': {'grade': 9, 'room': 'B'}}]}";
+        String regrade =
+                "{'waited_ms': 86400000, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': %d}, 'row': {'grade': %d}, 'or_merge': true},"
+                        + " {'op': 'update', 'table': 'exam', 'key': {'id': %1$d}, 'set': {'grade': 9, 'room': 'B'}}]}";
 
         post("north", regrade.formatted(1, 5));
         post("north", regrade.formatted(2, 6));
 
         registry.ok("wait");
         assertThat(exams()).containsExactly("1,6,B", "2,9,B");
-}
+    }
 }

@@ -48,8 +48,14 @@ record RowAddress(Rel rel, List<Value> key) {
                 && now.origin() == old.origin()
                 && !now.isEdition()
                 && !now.isOld()
-                && before.support().member().isNone()
-                && after.support().member().isNone();
+                && !isGathered(before)
+                && !isGathered(after);
+    }
+
+    /** Also if that was on its way here. */
+    private static boolean isGathered(Image row) {
+        return row.support().member().isSome()
+                || !row.support().support().value().isReal();
     }
 
     /** A ghost among its parts may only have left it an id. */
