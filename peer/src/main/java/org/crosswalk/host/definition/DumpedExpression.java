@@ -130,6 +130,10 @@ record DumpedExpression(
 
     /** A constant that cannot be cast, such as the date 'infinity', would otherwise fail for every row. */
     private Dumped cast(List<String> words, Clause clause) {
+        if (clause.starts("BPCHAR") && !words.isEmpty() && words.getLast().startsWith("'")) {
+            // PostgreSQL ignores the padding, and a peer has none.
+            words.add(words.removeLast().replaceFirst("(?<! ) ++'$", "'"));
+        }
         Dumped target = types.read(clause);
         String operand = words.isEmpty() ? "" : words.getLast();
         boolean isConstant = operand.startsWith("'");

@@ -29,6 +29,7 @@ class DumpTest {
             (id <> ALL (ARRAY[(1)::bigint, (2)::bigint])) => (id NOT IN ((1)::INTEGER, (2)::INTEGER))
             (a !~~ 'x%'::text) => (a NOT LIKE 'x%')
             (TRIM(BOTH FROM a) <> ''::text) => (TRIM (a) <> '')
+            (a = ANY (ARRAY['A '::bpchar, 'B+'::bpchar])) => (a IN ('A', 'B+'))
             (length(a) > 0) => (length (a) > 0)
             ((m <> 'sad'::public.mood) OR (net IS NOT NULL)) => ((m <> 'sad') OR (net IS NOT NULL))
             """)

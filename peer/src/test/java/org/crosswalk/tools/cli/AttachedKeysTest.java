@@ -393,6 +393,7 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     @Test
     void aRowFilterIsTakenOffThePublication() throws Exception {
+        assumePublicationsCanFilter();
         north("INSERT INTO guest (number) VALUES ('S1'), ('S2')");
         attach("north");
         stopAttach("north");

@@ -1,6 +1,7 @@
 package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.host.process.TestNetwork.await;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -242,6 +243,9 @@ class RandomAdministrationTest extends WithLikeCampuses {
         story.append("north is restored\n");
         restore();
         hasBackup = false;
+        // As the manual says, the applications wait for this: their edits could not be told from the backup's.
+        start("north");
+        await("attach has started", () -> said("north").contains("Attached"));
         for (Person person : people) {
             person.tables.forEach(table ->
                     person.remarks.put(table + "north", person.savedRemarks.getOrDefault(table + "north", "")));

@@ -2,6 +2,7 @@ package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -53,6 +54,10 @@ abstract class WithLikeCampuses extends WithTwoDatabases {
         stopAttach("north");
         return registry.run(
                 "attach", "north", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--detach");
+    }
+
+    void assumePublicationsCanFilter() throws SQLException {
+        assumeTrue(Integer.parseInt(north("SHOW server_version_num")) >= 150_000);
     }
 
     void awaitHeld(int count) throws Exception {
