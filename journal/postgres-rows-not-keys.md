@@ -31,7 +31,7 @@ Now the peer makes the cascade, and an `expect` says where a child has not follo
 ## Comparisons
 
 Rows are paired by their `UNIQUE` rule, and references by their parents' pairs. That made a corrected number look like another student whenever any table was rewritten just after it.
-So the log is now followed as far as it fits. Following it past a rewrite of keys put an update on the wrong student, so it stops at such a table, and at any partitioned one.
+So the log is now followed as far as it fits. Following it past a rewrite of keys put an update on the wrong student, so it stops at such a table. The rest is [read for its keys](bugs/a-comparison-forgot-what-the-log-said-of-keys.md).
 
 ## Never a standby
 
@@ -54,6 +54,7 @@ A commit that has waited should lose to a later edit.
 | **Date each back, as far as its events mean the same there** | Replay takes a late own transaction like a laptop's. It stays after the peer's last stamp, since an origin's order is promised |
 
 This was first given up, in the belief that the editor, the holds and the seals all need an own transaction to be the latest. Only the editor does, and only for the rows that it reads.
+A copy of the simulator dated each transaction back by up to 20 s. Without the check that a stamp follows all that its peer has shown, 297 of 300 seeds passed. Two were too large or too slow to judge, and one sent too many bytes, as it did without the dating.
 
 ## What whole commits cost
 

@@ -1,18 +1,19 @@
 package org.crosswalk.core.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import org.crosswalk.core.storage.Limits;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.crosswalk.core.storage.Limits;
 
 /** Peers whose turns take as long as on a crowded machine, under a steady load. All times are virtual. */
 class ShortOutageTest {
     private static final int OUTAGE_SECONDS = 20;
     private static final int PROMISED_SECONDS = 10;
 
-    private final Peers peers = new Peers(
-            Limits.USUAL, "home.grade -> hub.grade", "hub.grade -> relay.grade", "relay.grade -> far.grade");
+    private final Peers peers =
+            new Peers(Limits.USUAL, "home.grade -> hub.grade", "hub.grade -> relay.grade", "relay.grade -> far.grade");
 
     @ParameterizedTest
     @CsvSource({"100, true", "300, true", "100, false", "300, false"})

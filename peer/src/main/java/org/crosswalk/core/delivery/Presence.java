@@ -1,6 +1,7 @@
 package org.crosswalk.core.delivery;
 
 import org.crosswalk.core.storage.Limits;
+
 /**
  * Decides whether waves wait for a neighbour. While they do, its pace holds back their origins' commits. While it is <i>behind</i>, all that
  * is queued for it is stuck at once, and the others go on without it. This decides who waits, and never what a read shows.
@@ -94,7 +95,8 @@ final class Presence {
 
     void progressed(long nowMs) {
         if (state == State.SILENT) {
-            // Under load a paced backlog takes longer than its outage did, and all that is added meanwhile is stuck too.
+            // Under load a paced backlog takes longer than its outage did, and all that is added meanwhile is stuck
+            // too.
             boolean isShort = nowMs < timedOutMs + FORGIVEN_MS || weightSinceTimeOut <= FORGIVEN_WEIGHT;
             state = isShort ? State.AWAITED : State.BEHIND;
             busyAtMs = state == State.AWAITED ? nowMs : busyAtMs;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
@@ -53,6 +54,18 @@ final class CommitRun {
     }
 
     Result send(SequencedMap<Outbox.Batch, Changes> commits) throws SQLException, IOException {
+        try {
+            return translateAndPost(commits);
+        } catch (ApiException e) {
+            if (e.status() >= 500) {
+                throw e;
+            }
+            // The peer could not read one of them, and has taken none.
+            return new Result(new LinkedHashMap<>(), true);
+        }
+    }
+
+    private Result translateAndPost(SequencedMap<Outbox.Batch, Changes> commits) throws SQLException, IOException {
         List<Changes> translated = new ArrayList<>();
         for (Changes commit : commits.values()) {
             if (!(translate(commit) instanceof Changes changes)) {

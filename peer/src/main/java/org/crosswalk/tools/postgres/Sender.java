@@ -119,6 +119,7 @@ final class Sender {
         for (Outbox.Batch batch : batches) {
             Changes changes = Changes.inTurn(commits.apply(batch));
             if (batch.wasSent()
+                    || batch.weight() > CommitRun.MOST_WEIGHT
                     || isToGoRowByRow(batch, commits.apply(batch))
                     || batch.source().mayHaveBeenSent()
                     || reattachment.concerns(batch)

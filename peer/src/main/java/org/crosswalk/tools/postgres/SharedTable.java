@@ -36,6 +36,7 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
             "smallint|integer|bigint|double precision|boolean|date|text|timestamp with.*|(numeric|character varying).*");
 
     private static final int CHARS_OF_A_SHORT_TEXT = 200;
+    private static final int CHARS_OF_THE_LONGEST_NUMBER = 2 * Type.MAX_DIGITS + 2;
 
     /**
      * @param name quoted
@@ -214,6 +215,9 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
 
     /** What the type cannot hold as it is, such as NaN or infinity, stays a text. That holds its commit. */
     static Value parse(Type type, String text) {
+        if (text.length() > CHARS_OF_THE_LONGEST_NUMBER) {
+            return new Value.Text(text);
+        }
         try {
             return type.fitOrKeep(
                     switch (type.kind()) {

@@ -233,4 +233,19 @@ class AttachedTransactionsTest extends WithLikeCampuses {
         assertThat(north("SELECT remark FROM guest ORDER BY number; TABLE crosswalk.held; TABLE crosswalk.orphaned"))
                 .isEqualTo("of Bob\nof Ann");
     }
+
+    @Test
+    void aValueThatThePeerCannotReadHoldsNoCommitBesideIt() throws Exception {
+        attach("north");
+        stopAttach("north");
+        north("INSERT INTO guest (number) VALUES ('S1')");
+        north("INSERT INTO guest (number, weight) VALUES ('S2', 1e1500)");
+        north("INSERT INTO guest (number, weight) VALUES ('S4', 1e5000)");
+        north("INSERT INTO guest (number) VALUES ('S3')");
+
+        attach("north");
+
+        awaitAtPeer("south", GUESTS, "S1,,,", "S3,,,");
+        awaitHeld(2);
+    }
 }
