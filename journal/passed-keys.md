@@ -7,7 +7,8 @@ That happens if home never gets the exam, if it was entered offline, or if a cam
 |---|---|
 | Let the new number cascade wherever it arrives | Not built. Every exam would need a speaker that reads its parents, and it is a new meaning |
 | **Count it as a broken foreign key** | The same hold as without the second student. `PassedKeys` is the one test, for admission and for the oracle |
-| Also if the first student was deleted | `3-the-last-parent-to-go-is-kept` failed. Entering a deleted parent again must lift the hold, and nothing tells that from a newcomer. So that case stays open |
+| Also if the first student was deleted | `3-the-last-parent-to-go-is-kept` failed. Entering a deleted parent again must lift the hold |
+| **Then only if an entered value differs between the two** | It passes. A student who is entered again with a corrected name is held like a newcomer |
 
 **Which parent was meant.** First it was the one that had the number at the child's stamp. That misses an exam which is typed offline after the change. So a new row now notes the births of its parents, and its copies carry them.
 It notes only derived parents that it names by number: an own one is not renumbered unseen, and an id stays with its row.

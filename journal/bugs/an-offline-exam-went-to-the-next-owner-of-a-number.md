@@ -8,4 +8,4 @@
 
 **Fix.** [A reference that has changed hands](../passed-keys.md) is a broken foreign key.
 
-**Test.** `4-an-offline-exam-from-before-a-number-passes-on-keeps-its-student`, and the same with `after`.
+**Test.** `4-an-offline-exam-from-before-a-number-passes-on-keeps-its-student`, the same with `after`, and `4-a-newcomer-does-not-get-a-deleted-students-offline-exam`.

@@ -148,7 +148,9 @@ final class IdChoice {
             choice.children = State.plus(children, rel);
             State state = world.state(parent, List.of(value));
             State earlier = world.before(txn).state(parent, List.of(value));
-            if (choice.isDue(state, earlier)) {
+            if (!choice.names.hasRow(state) && choice.names.holderOfClaimedName(state) instanceof Image holder) {
+                return holder.values()[parent.key[0]];
+            } else if (choice.isDue(state, earlier)) {
                 return choice.choose(tables.binding.local(value), state, earlier);
             }
         }

@@ -189,7 +189,7 @@ final class Merge {
     /** A route that is behind still gives a row's earlier value. If its author's later one has been replaced, so has that. */
     private static void replaceOutdated(List<Cell> cells) {
         for (int i = 0; i < cells.size(); i++) {
-            if (cells.get(i) instanceof Cell later && later.kind() == Cell.Kind.REPLACED) {
+            if (cells.get(i) instanceof Cell later && later.kind() == Cell.Kind.REPLACED && !later.route().isCopy) {
                 cells.replaceAll(
                         cell -> cell.author().origin() == later.author().origin()
                                         && cell.author().isBefore(later.author())

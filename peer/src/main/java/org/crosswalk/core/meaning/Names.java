@@ -42,6 +42,16 @@ record Names(Tables now, Rel rel) {
                         .toList();
     }
 
+    @Nullable
+    Image holderOfClaimedName(State state) {
+        return claimedName(state) instanceof List<Value> name && !name.contains(Value.NULL)
+                ? now.find(rel.byName(), name).stream()
+                        .filter(row -> nameOf(row).equals(name))
+                        .findFirst()
+                        .orElse(null)
+                : null;
+    }
+
     List<Value> nameOf(Image row) {
         return row.at(rel.byName().columns()).stream().map(now.binding::resolve).toList();
     }

@@ -67,6 +67,7 @@ final class News {
                 && ghost == null
                 && target.canMove
                 && atlas.isCyclic(rule)
+                && !witness.statement().isOwn()
                 && !derivation.row(target.anchor).rel().isParent) {
             passKeyOn(to);
         }
@@ -154,10 +155,14 @@ final class News {
             Target.Formula formula = target.formulas[column];
             if (formula.place() == target.place()
                     && translation.identity(column).cell() instanceof Cell key
-                    && !key.isInsert()
-                    && destination.isCorrectedInTheRow(column)
-                    && !destination.isOnlyRenamed(formula)) {
-                say(to, formula, new ArrayList<>(List.of(key.asCorrection())));
+                    && !key.isInsert()) {
+                if (followsAnOwnRename(key, formula)) {
+                    Route ofTheName =
+                            translation.identity(column).cause().route().plus(formula.place());
+                    say(to, formula, new ArrayList<>(List.of(key.asCorrection().by(ofTheName, key.taint()))));
+                } else if (destination.isCorrectedInTheRow(column) && !destination.isOnlyRenamed(formula)) {
+                    say(to, formula, new ArrayList<>(List.of(key.asCorrection())));
+                }
             }
         }
     }
@@ -187,6 +192,13 @@ final class News {
                 && derivation.row(from.atom()).rel().isName(from.column())
                 && cell.author().origin() != target.peer
                 && Rule.isReference(target.atom.table(), formula.column());
+    }
+
+    /** It is the cascade of a peer that refers by ids. */
+    private boolean followsAnOwnRename(Cell key, Target.Formula formula) {
+        return key.author().origin() == speaker.plan.self
+                && witness.claim().root().origin() != speaker.plan.self
+                && followsARename(key, formula);
     }
 
     private boolean isName(Target.Formula formula) {

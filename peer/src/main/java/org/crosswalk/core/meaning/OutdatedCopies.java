@@ -11,7 +11,11 @@ final class OutdatedCopies {
         for (Image.Witness support : supports) {
             Claim fresh = support.claim();
             for (Cell update = fresh.cell(column); update != null; update = update.next()) {
-                if (!update.isInsert() && isOneEdit(update) && fresh.birth().isSome() && rel.trust.trusts(update)) {
+                if (!update.isInsert()
+                        && !update.route().isCopy
+                        && isOneEdit(update)
+                        && fresh.birth().isSome()
+                        && rel.trust.trusts(update)) {
                     for (Image.Witness other : supports) {
                         if (!other.is(support) && other.claim().birth().equals(fresh.birth())) {
                             drop(rel, update, other.claim(), column, values);

@@ -38,39 +38,47 @@ public record PassedKeys(Tables shown, World whole) {
         if (!(parent(shown, access, cells) instanceof Image holder)
                 || holder.parts().stream().anyMatch(part -> meant.any(part.life().births::has))) {
             return false;
-        } else if (meant.size() > 0 && hasLeft(meant, access, cells)) {
-            return true;
         }
         Tau written = since(child, cells);
         Tau taken = since(
                 holder, Arrays.stream(access.columns()).mapToObj(holder::winner).toList());
-        if (taken.isEdition()
-                || taken.isAtMost(written)
-                || !(parent(after(written), access, cells) instanceof Image then)
-                || Sameness.shareABirth(then, holder)) {
+        Image former = meant.size() > 0 && ghost(meant, access, cells) instanceof Image noted
+                ? noted
+                : taken.isAfter(written) ? parent(after(written), access, cells) : null;
+        Tables then = after(taken);
+        if (former == null
+                || taken.isEdition()
+                || Sameness.shareABirth(former, holder)
+                || !(then.current(former) instanceof Image left && then.current(holder) instanceof Image newcomer)) {
             return false;
         }
-        // Whoever passes a number on decides what becomes of the own children. But a hold may keep one that was
-        // deleted.
-        boolean isOnlyKept =
-                !(after(taken).current(child) instanceof Image row && row.life().isLive());
-        return (isOnlyKept && isEntered(then) && isEntered(holder))
-                || (!isBy(taken.origin(), cells) && wasRenamed(then, after(taken)));
+        boolean areEntered = isEntered(former) && isEntered(holder);
+        if (isBy(taken.origin(), cells)) {
+            // Whoever passes a number on decides what becomes of the own children. But a hold may keep one that was
+            // deleted.
+            return areEntered
+                    && !(then.current(child) instanceof Image row && row.life().isLive());
+        }
+        return left.life().isLive()
+                || Sameness.hasMovedOn(then.world, left.rel(), left.life())
+                || (areEntered && !left.life().isHidden && !Sameness.mayBeEnteredAgain(left, newcomer));
     }
 
     private static boolean isBy(int peer, List<Cell> reference) {
         return reference.stream().anyMatch(cell -> cell.author().origin() == peer);
     }
 
-    /** Whether a row of one of these births has had the number, and has gone on under another. */
-    private boolean hasLeft(Stamps births, Access access, List<Cell> reference) {
+    /** A row of one of these births that has had the number, or null. */
+    private @Nullable Image ghost(Stamps births, Access access, List<Cell> reference) {
         List<Value> spelled = reference.stream().map(Cell::value).toList();
-        return (access.isKey() ? List.of(spelled) : shown.keys(access, spelled))
-                .stream()
-                        .flatMap(key -> shown.world.state(access.rel(), key).lives(access.rel()).stream())
-                        .anyMatch(life -> !life.isLive()
-                                && births.has(life.birth)
-                                && Sameness.hasMovedOn(shown.world, access.rel(), life));
+        for (List<Value> key : access.isKey() ? List.of(spelled) : shown.keys(access, spelled)) {
+            for (Life life : shown.world.state(access.rel(), key).lives(access.rel())) {
+                if (!life.isLive() && births.has(life.birth)) {
+                    return shown.ghost(access.rel(), new Image.Piece(key, life));
+                }
+            }
+        }
+        return null;
     }
 
     private static Tau since(Image row, List<Cell> cells) {
@@ -93,11 +101,5 @@ public record PassedKeys(Tables shown, World whole) {
 
     private Tables after(Tau txn) {
         return new Tables(shown.plan, whole.before(txn.inRound(Tau.ROUNDS)));
-    }
-
-    /** One that was deleted instead may only have been entered again. */
-    private static boolean wasRenamed(Image former, Tables later) {
-        return later.current(former) instanceof Image row
-                && (row.life().isLive() || Sameness.hasMovedOn(later.world, row.rel(), row.life()));
     }
 }

@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 
 /**
@@ -74,5 +75,15 @@ final class Sameness {
             return !(life.isDead || life.isDeleted)
                     || parts.subList(0, place).stream().anyMatch(heir -> life.births.has(heir.life().birth));
         });
+    }
+
+    /** Whether a new row may stand for a deleted one, as far as other peers' children go: no value tells the two apart. */
+    static boolean mayBeEnteredAgain(Image deleted, Image newcomer) {
+        Rel rel = deleted.rel();
+        return IntStream.range(0, rel.width)
+                .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
+                .filter(column -> Stream.of(deleted, newcomer)
+                        .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
+                .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
     }
 }

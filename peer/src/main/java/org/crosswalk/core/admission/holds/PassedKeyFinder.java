@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
@@ -17,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints, Blame blame, boolean needsCulprits) {
     void find(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
         for (Reference reference : constraints.of(item.row.rel).parents()) {
-            if (reference.child().differ(sound, item.now()) && mayPassOn(reference)) {
+            if (reference.child().differ(sound, item.now())) {
                 test(item.row, reference, faults);
             }
         }
         for (Reference reference : constraints.of(item.row.rel).children()) {
             if (reference.parent().of(sound) instanceof Value[] values
                     && (reference.parent().differ(sound, item.now()) || item.mayBeAnotherRow())
-                    && mayPassOn(reference)
                     && !constraints.having(reference.parent(), values, 1).isEmpty()) {
                 constraints
                         .having(reference.child(), values, Integer.MAX_VALUE)
@@ -33,10 +33,18 @@ record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints
         }
     }
 
-    private boolean mayPassOn(Reference reference) {
-        return visibility.hasHolds()
-                || !reference.parent().access().isKey()
-                || rows.hasMoves(reference.parent().rel());
+    /** A short cut: most keys have only ever had one row. */
+    private boolean mayHavePassedOn(Image child, Reference reference) {
+        Value[] spelled = Arrays.stream(reference.child().columns())
+                .mapToObj(column -> child.winner(column).value())
+                .toArray(Value[]::new);
+        List<Value> key = Constraints.probe(reference.parent(), spelled);
+        return !reference.parent().access().isKey()
+                || visibility
+                                .state(reference.parent().rel(), key)
+                                .lives(reference.parent().rel())
+                                .size()
+                        != 1;
     }
 
     /** A heavy parent does not stay in the heap. */
@@ -46,6 +54,7 @@ record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints
             Tables shown = visibility.tables();
             if (shown.row(child.rel, child.key) instanceof Image image
                     && reference.child().of(image.values()) instanceof Value[] values
+                    && mayHavePassedOn(image, reference)
                     && new PassedKeys(shown, rows.present()).hasChangedHands(image, reference.declared())) {
                 return faults.add(fault(child, reference, values));
             }
