@@ -15,3 +15,5 @@ It notes only derived parents that it names by number: an own one is not renumbe
 
 **What failed.** The first test asked whether the former parent is alive today. A later delete then changed the verdict on rows that no trial looked at again, and holds depended on the order of arrival in 13 of 150 runs of
 `a-hold-for-its-order-becomes-the-first`. It now asks about the moment at which the number was taken, and none fails.
+
+The first finder also looked only at rows whose values had changed, and skipped own transactions. `simulate --with foreign_keys,key_reuse` then had 8 wrong seeds in 500. Another row can have the same values, and an own edit can make the fault.

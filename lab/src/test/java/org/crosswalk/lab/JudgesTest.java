@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Runs the lab's judges, as their commands do. What they print says what is wrong. */
@@ -25,6 +26,13 @@ class JudgesTest {
             })
     void findsNothing(String arguments) {
         assertThat(lab(arguments.split(" "))).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("a row that an equality has made keeps that equality alive")
+    void anEqualityDoesNotSupportItselfByARecursion() {
+        findsNothing("chase --seed 90210 --seeds 1 --invent --keys --uniques");
+        findsNothing("chase --seed 71732 --seeds 1 --invent --keys --uniques");
     }
 
     /** Small networks have hidden every collapse and loss that only many peers bring. */

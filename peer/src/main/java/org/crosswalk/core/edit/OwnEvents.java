@@ -12,6 +12,7 @@ import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
@@ -242,10 +243,10 @@ final class OwnEvents {
         return row.own() != null
                 || (row.rel().naming() == null
                         && support.latest().isSome()
-                        && support.route()
-                                .tables()
-                                .anyMatch(table -> plan.atlas.acceptsDeletes(
-                                        table, support.root().origin(), plan.self)));
+                        && support.homes().stream()
+                                .filter(Home::isOriginal)
+                                .anyMatch(home -> plan.atlas.acceptsDeletes(
+                                        home.table(), support.root().origin(), plan.self)));
     }
 
     private void insert(Draft draft, List<Image> met) {

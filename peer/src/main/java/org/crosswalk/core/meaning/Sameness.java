@@ -77,13 +77,14 @@ final class Sameness {
         });
     }
 
-    /** Whether a new row may stand for a deleted one, as far as other peers' children go: no value tells the two apart. */
+    /** Whether a new row may stand for a deleted one, as far as other peers' children go: one transaction has replaced it, or no value tells the two apart. */
     static boolean mayBeEnteredAgain(Image deleted, Image newcomer) {
         Rel rel = deleted.rel();
-        return IntStream.range(0, rel.width)
-                .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
-                .filter(column -> Stream.of(deleted, newcomer)
-                        .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
-                .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
+        return deleted.life().left.equals(newcomer.life().since)
+                || IntStream.range(0, rel.width)
+                        .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
+                        .filter(column -> Stream.of(deleted, newcomer)
+                                .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
+                        .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
     }
 }

@@ -91,10 +91,7 @@ final class FaultFinder {
                 findMissingParents(item, sound, faults);
                 findOthersChildren(item, faults);
                 findLeftChildren(item, sound == null && item.isUntested ? item.before : sound, faults);
-                if (!purpose.isOwn()) {
-                    new PassedKeyFinder(rows, visibility, constraints, blame, purpose == Purpose.HOLD)
-                            .find(item, sound, faults);
-                }
+                new PassedKeyFinder(rows, visibility, constraints, blame, purpose).find(item, sound, faults);
             }
         }
     }

@@ -15,22 +15,38 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the test of {@link PassedKeys} to the children that a row's change may concern. */
-record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints, Blame blame, boolean needsCulprits) {
+record PassedKeyFinder(
+        Rows rows, Visibility visibility, Constraints constraints, Blame blame, FaultFinder.Purpose purpose) {
     void find(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        List<Fault> found = new ArrayList<>(0);
         for (Reference reference : constraints.of(item.row.rel).parents()) {
-            if (reference.child().differ(sound, item.now())) {
-                test(item.row, reference, faults);
+            if (item.now() != null && (item.isWritten || reference.child().differ(sound, item.now()))) {
+                test(item.row, reference, found);
             }
         }
         for (Reference reference : constraints.of(item.row.rel).children()) {
-            if (reference.parent().of(sound) instanceof Value[] values
-                    && (reference.parent().differ(sound, item.now()) || item.mayBeAnotherRow())
-                    && !constraints.having(reference.parent(), values, 1).isEmpty()) {
+            if (reference.parent().of(item.now()) instanceof Value[] values
+                    && mayHaveTakenOver(item, sound, reference)) {
                 constraints
                         .having(reference.child(), values, Integer.MAX_VALUE)
-                        .forEach(child -> test(child, reference, faults));
+                        .forEach(child -> test(child, reference, found));
             }
         }
+        if (purpose == FaultFinder.Purpose.REFUSE_UNLESS_RACE) {
+            found.forEach(fault -> item.leaveToHolds(fault.row()));
+        } else {
+            faults.addAll(found);
+        }
+    }
+
+    /** Another row may have the same values, so those do not tell. */
+    private static boolean mayHaveTakenOver(TrialRow parent, Value @Nullable [] sound, Reference reference) {
+        boolean isSame = parent.imageBefore instanceof Image was
+                && parent.imageNow instanceof Image is
+                && was.life().birth().equals(is.life().birth());
+        return ((!isSame || (parent.isWritten && !parent.isChanged()))
+                        && parent.row.state().lives(parent.row.rel).size() > 1)
+                || (!reference.parent().access().isKey() && reference.parent().differ(sound, parent.now()));
     }
 
     /** A short cut: most keys have only ever had one row. */
@@ -72,7 +88,7 @@ record PassedKeyFinder(Rows rows, Visibility visibility, Constraints constraints
                 "a row of " + child.rel.table.title() + " refers to "
                         + reference.parent().describe(values) + ", which would be another row than it was entered for",
                 child,
-                needsCulprits
+                purpose == FaultFinder.Purpose.HOLD
                         ? blame.worse(
                                 blame.writer(child, columns),
                                 blame.writer(holder, reference.parent().columns()))

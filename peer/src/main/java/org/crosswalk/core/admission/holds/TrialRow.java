@@ -84,13 +84,6 @@ final class TrialRow {
         return !Arrays.equals(before, now);
     }
 
-    /** Whether another row may have taken its key, perhaps with the same values. */
-    boolean mayBeAnotherRow() {
-        return imageBefore == null
-                || imageNow == null
-                || !imageBefore.life().birth().equals(imageNow.life().birth());
-    }
-
     boolean hasEverChanged() {
         return isChanged() || !between.isEmpty();
     }
