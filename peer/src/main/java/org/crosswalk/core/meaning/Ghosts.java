@@ -50,7 +50,8 @@ final class Ghosts {
                 .filter(join -> isCorrected || join.rule.reach(join.start).contains(join.rule.driver))
                 .forEach(joins::add);
         // No late correction brings back a row that its origin has deleted, so none makes a mapping select it.
-        if (isLate && life.isDead && then.current(ghost) instanceof Image last) {
+        // Nor does a value that an undo uncovers in a row which was deleted here.
+        if ((isLate ? life.isDead : life.isDeleted) && then.current(ghost) instanceof Image last) {
             joins.removeIf(join -> Match.all(join, last, then, now).isEmpty());
         }
         joins.forEach(join -> recall(now, then, isLate ? now : then, join, asThen, life));
