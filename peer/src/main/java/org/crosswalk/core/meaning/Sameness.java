@@ -87,4 +87,9 @@ final class Sameness {
                                 .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
                         .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
     }
+
+    /** Whether a life has gone on under a key after a row left that. It is then another row, which had only been one with it. */
+    static boolean hasStayedBehind(Life life, Life moved) {
+        return moved.isLive() && life.left.isAfter(moved.since);
+    }
 }

@@ -33,7 +33,8 @@ final class Succession {
                 Tau came = i < life.arrivals.size() ? life.arrivals.get(i) : life.since;
                 if (predecessor(parts.get(p), rel.hasOneRowForABirth ? lastLeft(parts.get(p), came) : came)
                                 instanceof Image.Piece earlier
-                        && !(earlier.life().isLive() && parts.getFirst().life().isLive())
+                        && !Sameness.hasStayedBehind(
+                                earlier.life(), parts.getFirst().life())
                         && !Tables.contains(parts, earlier)) {
                     parts.add(earlier);
                 }
