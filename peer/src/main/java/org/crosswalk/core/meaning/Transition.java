@@ -175,7 +175,7 @@ final class Transition {
             return;
         }
         int column = body.cells().length - 1;
-        Life life = next.lifeOf(isOwn ? meant(body) : body.birth());
+        Life life = next.lifeOf(isOwn ? meantByDelete(body) : body.birth());
         if (life == null && isOwn) {
             // An edition has taken the row's past away, and another may bring the row back.
             next.erasures =
@@ -262,6 +262,17 @@ final class Transition {
                 pass(life.birth, c, cell.saw());
             }
         }
+    }
+
+    /** Its author may have seen a deleted row as one with its successor, whose insert is then the latest that it saw. */
+    private Tau meantByDelete(Claim delete) {
+        return next.lifeOf(delete.birth()) instanceof Life named
+                        && named.isDead
+                        && next.settled.getFirst() instanceof Life successor
+                        && successor.isLive()
+                        && successor.birth.txn().equals(delete.latest())
+                ? successor.birth
+                : meant(delete);
     }
 
     /** An older transaction that the author did not know may have given the row another birth. It is then the one of that time. */
