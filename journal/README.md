@@ -104,6 +104,7 @@ Begin with [third-core](third-core.md).
 | [log-markers](log-markers.md), [copies-made-again](copies-made-again.md), [changes-that-take-nothing](changes-that-take-nothing.md) | the log's framing, its copies, and what `apply` may take |
 | [postgres-rows-not-keys](postgres-rows-not-keys.md) | following rows between PostgreSQL and its peer |
 | [short-outages](short-outages.md) | the time after a third of the peers was frozen |
+| [passed-keys](passed-keys.md) | keeping an exam with its student when her number passes on |
 | [work-in-bytes](work-in-bytes.md) | bounding the heap by what is read |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what format 12 is built on, and what its fixes cost |
 
