@@ -6,6 +6,6 @@
 
 **Cause.** It took the first file of that name.
 
-**Fix.** It passes over a key that cannot be read or fails its sum. With none left it reads the folder's copy for SQL, and says what to check.
+**Fix.** It passes over a key that cannot be read or fails its sum. With no sound one it takes a doubtful one, since the sum also covers `peer.key`: a first fix spurned such a key, which a tester caught. It then reads the folder's copy for SQL, and says what to check.
 
 **Test.** `SalvageTest.aDamagedNetworkKeyIsPassedOver` and `alsoIfAllSecretsAreLost`.

@@ -76,22 +76,21 @@ public record Credentials(Path folder) {
         return key(NETWORK_KEY);
     }
 
-    /** Returns whether the other has one that this user may read, and that is not known to be damaged. */
+    /** Takes the other's, if this user can read it. Returns whether it is sound. If not, the damage may still be only in the other's peer key. */
     public boolean takeNetworkKeyOf(Credentials other) throws IOException {
-        if (!other.hasSoundNetworkKey()) {
+        try {
+            var _ = other.networkKey();
+        } catch (IOException _) {
             return false;
         }
         PrivateFiles.write(folder.resolve(NETWORK_KEY), Files.readString(other.folder.resolve(NETWORK_KEY)));
         noteKeysAsWhole();
-        return true;
+        return !other.hasKeys() || other.areKeysWhole();
     }
 
-    private boolean hasSoundNetworkKey() {
+    private boolean areKeysWhole() {
         try {
-            var _ = networkKey();
-            if (hasKeys()) {
-                requireWholeKeys();
-            }
+            requireWholeKeys();
             return true;
         } catch (IOException _) {
             return false;

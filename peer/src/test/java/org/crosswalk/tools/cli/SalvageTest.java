@@ -192,11 +192,26 @@ class SalvageTest {
     @Test
     void aDamagedNetworkKeyIsPassedOver() throws Exception {
         fillInAnExaminer();
+        PrivateFiles.deleteAll(site.net().resolve("secrets/_authority"));
         Path key = Credentials.of(site.net(), "north").folder().resolve("network.key");
         String digits = Files.readString(key);
         Files.writeString(key, (digits.startsWith("0") ? "1" : "0") + digits.substring(1));
 
         salvage();
+
+        assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
+    }
+
+    @Test
+    void aGoodOneIsTakenFromBesideADamagedPeerKey() throws Exception {
+        fillInAnExaminer();
+        site.down();
+        PrivateFiles.deleteAll(site.data().resolve("south/tables"));
+        PrivateFiles.deleteAll(site.net().resolve("secrets/north"));
+        PrivateFiles.deleteAll(site.net().resolve("secrets/_authority"));
+        Files.writeString(site.net().resolve("secrets/south/peer.key"), "");
+
+        salvageStopped();
 
         assertThat(folder.resolve("out/thesis.csv")).content().contains("1,77");
     }
