@@ -3,7 +3,6 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Migrations of north's database while attach is stopped. */
 class AttachedMigrationsTest extends WithLikeCampuses {
@@ -60,7 +59,6 @@ class AttachedMigrationsTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("the history has an exchange of keys as two updates")
     void keysThatAreExchangedDuringALongStopTakeUnsharedColumnsAlong() throws Exception {
         south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
         attach("north");
