@@ -64,6 +64,8 @@ final class NoticeWriter {
     /** No way is followed through a laptop. So what it would make of a delete is told as if that were on its way back. */
     private Stream<Notice> answersTo(Notice delete) {
         Head erased = plan.head(delete.head());
+        // A NULL ends no row, so nothing waits for that row's sake.
+        Tau ended = delete.effects().getFirst().kind() == Effect.ERASES ? delete.birth() : Tau.NONE;
         return Reach.headsToHere(plan).stream()
                 .filter(back -> back.mapping.source().equals(erased.mapping.target())
                         && back.mapping.body().stream()
@@ -76,7 +78,7 @@ final class NoticeWriter {
                         Tau.NONE,
                         back.id,
                         delete.edit(),
-                        delete.birth(),
+                        ended,
                         delete.key(),
                         false,
                         delete.subject(),
