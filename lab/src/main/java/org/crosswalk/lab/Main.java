@@ -5,6 +5,7 @@ import org.crosswalk.lab.costs.FlatCommand;
 import org.crosswalk.lab.faults.FaultsCommand;
 import org.crosswalk.lab.properties.PropertiesCommand;
 import org.crosswalk.lab.register.OneDatabaseCommand;
+import org.crosswalk.lab.regrades.RegradesCommand;
 import org.crosswalk.lab.rights.RightsCommand;
 import org.crosswalk.lab.rivals.RivalsCommand;
 import org.crosswalk.lab.scenario.ScenarioCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             SimulateCommand.class,
             PropertiesCommand.class,
             OneDatabaseCommand.class,
+            RegradesCommand.class,
             RightsCommand.class,
             WeekCommand.class,
             CountCommand.class,
