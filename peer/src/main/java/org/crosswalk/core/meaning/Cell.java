@@ -110,6 +110,11 @@ public record Cell(
         return hasValueOf(other) && age.equals(other.age) && route.equals(other.route);
     }
 
+    /** Whether it is the other's edit, by no further place. By a longer way it may rest on the other, and the two would keep each other. */
+    boolean bearsOut(Cell other) {
+        return age.equals(other.age) && !route.isCopy && other.route.covers(route);
+    }
+
     /** It stands in for a value that an insert has left out, and so replaces none. */
     boolean isFiller() {
         return isInsert() && kind.compareTo(Kind.DEFAULT) <= 0;
@@ -120,7 +125,12 @@ public record Cell(
         return isCorrection() && route.isReturned;
     }
 
-    /** In a late patch: the correction of this age has been undone. */
+    /** It ends this correction wherever it has gone from here. By another way it may well stand. */
+    Cell tombstone() {
+        return bare(Value.NULL, age, route.flagged(false, false));
+    }
+
+    /** See {@link #tombstone}. */
     boolean isTombstone() {
         return kind == Kind.ENTERED && content instanceof Value.Null;
     }
@@ -138,6 +148,12 @@ public record Cell(
 
     public Cell asOldAs(Cell other) {
         return new Cell(content, kind, verb, author, other.age, causes, needs, taint, route, saw, seen, null);
+    }
+
+    /** Its value, as that of no edit. */
+    Cell asDefault() {
+        return new Cell(
+                content, Kind.DEFAULT, Verb.INSERT, author, age, Stamps.NONE, needs, taint, route, saw, seen, null);
     }
 
     public Cell asUpdate() {

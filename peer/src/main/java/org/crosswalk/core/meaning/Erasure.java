@@ -11,6 +11,8 @@ public record Erasure(Tau birth, int column, Tau until, Tau stamp, boolean isOwn
     static final int REQUEST = -2;
     /** In the place of a column, and only within its transaction: the row has moved to another key. */
     static final int DEPARTURE = -3;
+    /** Likewise: its delete by the transaction {@code until} has been undone. */
+    static final int UNDONE = -4;
 
     void write(Encoder out) {
         out.tau(birth).signed(column).tau(until).tau(stamp).flag(isOwn);

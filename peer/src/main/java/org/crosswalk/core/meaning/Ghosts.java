@@ -30,7 +30,7 @@ final class Ghosts {
 
     /** A row that has left goes on sending corrections, joined with the rows of its last moment. */
     void speak(Tables now, Image former) {
-        if (!(asItsHeirHasIt(now, former) instanceof Image ghost)) {
+        if (!(asItsHeirHasIt(now, lessOutdated(now, former)) instanceof Image ghost)) {
             return;
         }
         Life life = ghost.life();
@@ -89,8 +89,22 @@ final class Ghosts {
         }
         return row.less((column, cell) -> cell.isCorrection()
                 && rel.keyPlace[column] < 0
-                && heir.cells().get(column).stream()
-                        .noneMatch(same -> same.age().equals(cell.age()) && !same.route().isCopy));
+                && heir.cells().get(column).stream().noneMatch(same -> same.bearsOut(cell)));
+    }
+
+    /** A deleted copy hears no more under a key that its row has left. Of what it had heard, only that stands which the later key hears too. */
+    private Image lessOutdated(Tables now, Image row) {
+        Life life = row.life();
+        if (!life.isDeleted || life.isHidden || !(new Orphans(now).laterCopy(rel, life) instanceof Image later)) {
+            return row;
+        }
+        return row.muting((column, cell) -> rel.keyPlace[column] < 0
+                && !rel.isName(column)
+                && !rel.isReference[column]
+                && life.statements.stream()
+                        .flatMap(support -> Stream.iterate(support.claim().cell(column), Objects::nonNull, Cell::next))
+                        .anyMatch(cell::isSameEdit)
+                && later.cells().get(column).stream().noneMatch(same -> same.bearsOut(cell)));
     }
 
     private void recall(Tables now, Tables then, Tables spare, Join join, Image row, Life ghost) {
@@ -177,6 +191,14 @@ final class Ghosts {
         return match.seenAs(rows) == null;
     }
 
+    /** Whether the present value is that edit, or a later one that does not clear it. */
+    private static boolean isNotTakenBack(Cell edit, Cell present) {
+        return !present.isFiller()
+                && !present.route().isCopy
+                && (present.age().equals(edit.age())
+                        || (present.age().isAfter(edit.age()) && present.kind() != Cell.Kind.NULL));
+    }
+
     private static Image lessUndone(Image frozen, Image current) {
         List<List<Cell>> cells = new ArrayList<>(frozen.cells());
         Value[] values = frozen.values().clone();
@@ -185,9 +207,7 @@ final class Ghosts {
             List<Cell> standing = new ArrayList<>(cells.get(c));
             boolean isName = frozen.rel().isName(c);
             if (standing.removeIf(cell -> (isName ? !cell.isInsert() : cell.isCorrection())
-                    && present.stream()
-                            .noneMatch(other ->
-                                    other.age().isAtLeast(cell.age()) && !other.isFiller() && !other.route().isCopy))) {
+                    && present.stream().noneMatch(other -> isNotTakenBack(cell, other)))) {
                 Tau undone = frozen.winner(c).age();
                 present.stream()
                         .filter(cell -> cell.isCorrection() && cell.age().isBefore(undone) && !standing.contains(cell))

@@ -114,6 +114,18 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return new Image(rel, parts, witnesses, left, winners);
     }
 
+    /** With some values as defaults, which a ghost does not send. It has the same matches. */
+    Image muting(BiPredicate<Integer, Cell> isMuted) {
+        List<List<Cell>> muted = new ArrayList<>(cells.size());
+        for (List<Cell> rivals : cells) {
+            int column = muted.size();
+            muted.add(rivals.stream()
+                    .map(cell -> isMuted.test(column, cell) ? cell.asDefault() : cell)
+                    .toList());
+        }
+        return new Image(rel, parts, witnesses, muted, values);
+    }
+
     Image withCellsOf(Image other, int[] columns) {
         List<List<Cell>> mixed = new ArrayList<>(cells);
         Value[] winners = values.clone();

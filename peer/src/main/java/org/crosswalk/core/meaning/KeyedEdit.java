@@ -360,7 +360,7 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
         }
     }
 
-    private static void send(Speaker speaker, Rel rel, List<Value> spelling, int event, Claim claim) {
+    static void send(Speaker speaker, Rel rel, List<Value> spelling, int event, Claim claim) {
         speaker.erase(new Given(
                 speaker.plan.self,
                 Plan.SCOUT,

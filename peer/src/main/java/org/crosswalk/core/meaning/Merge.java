@@ -116,7 +116,8 @@ final class Merge {
         }
         for (int i = 0; i < cells.size(); i++) {
             if (cells.get(i) instanceof Cell tombstone && tombstone.isTombstone()) {
-                cells.removeIf(cell -> cell.age().equals(tombstone.age()));
+                cells.removeIf(cell ->
+                        cell.age().equals(tombstone.age()) && cell.route().covers(tombstone.route()));
                 i = -1;
             }
         }

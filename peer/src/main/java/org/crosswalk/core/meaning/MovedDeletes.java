@@ -6,15 +6,22 @@ import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a delete along to its row's new key, whichever of the two came first. A row that has been entered anew since is spared. */
+/** Takes a delete, and its undo, along to its row's new key, whichever of the two came first. A row that has been entered anew since is spared. */
 final class MovedDeletes {
     private MovedDeletes() {}
 
-    /** Whether a row of this item was deleted by somebody who cannot know of all its renames. */
+    /** Whether a row of this item was deleted by somebody who cannot know of all its renames, or has just been brought back. */
     static boolean mayBeIn(Rel rel, State item) {
         return rel.speaksHere
-                && !item.erasures.isEmpty()
-                && item.lives(rel).stream().anyMatch(life -> deleteOf(item, life) != null);
+                && (!undoneDeletes(item).isEmpty()
+                        || (!item.erasures.isEmpty()
+                                && item.lives(rel).stream().anyMatch(life -> deleteOf(item, life) != null)));
+    }
+
+    private static List<Erasure> undoneDeletes(State item) {
+        return item.passing.isEmpty()
+                ? item.passing
+                : State.minus(item.passing, other -> other.column() != Erasure.UNDONE);
     }
 
     private static @Nullable Erasure deleteOf(State item, Life ghost) {
@@ -34,6 +41,9 @@ final class MovedDeletes {
         Rel rel = speaker.rel;
         World world = speaker.tables.world;
         State item = world.sibling(rel, speaker.key);
+        if (item.txn.equals(speaker.txn)) {
+            undoneDeletes(item).forEach(undone -> undoElsewhere(speaker, undone));
+        }
         for (Life ghost : item.erasures.isEmpty() ? List.<Life>of() : item.lives(rel)) {
             if (deleteOf(item, ghost) instanceof Erasure delete
                     && ghost.entered().isSome()
@@ -50,6 +60,14 @@ final class MovedDeletes {
                 }
             }
         }
+    }
+
+    /** Its author has undone it only under the keys that were known by then. */
+    private static void undoElsewhere(Speaker speaker, Erasure undone) {
+        Claim body = new Claim(Tau.NONE, null, List.of(), undone.until(), 0, 0, Tau.NONE, new Cell[0]);
+        speaker.tables.keysDeletedBy(undone.until(), speaker.rel, undone.birth()).stream()
+                .sorted(Comparator.comparingInt(List::hashCode))
+                .forEach(key -> KeyedEdit.send(speaker, speaker.rel, key, State.UNDO, body));
     }
 
     /** A delete of this transaction counts as typed under the new key, and goes on from there. An earlier one has gone on already. */

@@ -65,6 +65,20 @@ final class Orphans {
                         && next.since.isAtLeast(since)));
     }
 
+    /** The last row of its birth that has come under another key since it left; or null. */
+    @Nullable
+    Image laterCopy(Rel rel, Life ghost) {
+        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+                .flatMap(key -> world.state(rel, key).lives(rel).stream().map(life -> new Image.Piece(key, life)))
+                .filter(copy -> copy.life().birth.equals(ghost.birth)
+                        && copy.life().since.isAtLeast(ghost.left)
+                        && copy.life().left.isAfter(ghost.left))
+                .max(Comparator.comparing((Image.Piece copy) -> copy.life().left)
+                        .thenComparingInt(copy -> copy.key().hashCode()))
+                .map(copy -> tables.ghost(rel, copy))
+                .orElse(null);
+    }
+
     /** The later row that has the ghost's edits, a live one if possible; or null. */
     @Nullable
     Image heir(Rel rel, Image.Piece ghost) {

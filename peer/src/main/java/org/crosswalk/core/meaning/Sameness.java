@@ -55,7 +55,8 @@ final class Sameness {
         return heir.birth.equals(ghost.birth)
                 && heir.births.size() == 1
                 && heir.isMoved()
-                && heir.entered().equals(ghost.entered())
+                && heir.entered().isSome()
+                && heir.entered().isBefore(ghost.left)
                 && heir.statements.getFirst().isOwn()
                         == ghost.statements.getFirst().isOwn();
     }

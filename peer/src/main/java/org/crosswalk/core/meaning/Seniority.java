@@ -164,6 +164,7 @@ final class Seniority {
                             || !mine.taint().equals(theirs.taint())
                             || !(mine.age().equals(theirs.age())
                                     ? mine.value().equals(theirs.value())
+                                            && (theirs.route().isCopy || !mine.route().isCopy)
                                     : makesStale(mine, theirs, c)))) {
                 return false;
             }

@@ -65,7 +65,8 @@ final class Succession {
                     ? List.<Life>of()
                     : world.state(rel, key).lives(rel)) {
                 Tau left = old.leftBy(came);
-                boolean isEarlierSelf = !old.isDeleted && old.route.equals(moved.life().route);
+                boolean isEarlierSelf =
+                        !(old.isDeleted && old.statements.getFirst().isOwn()) && old.route.equals(moved.life().route);
                 last = old.birth.equals(moved.life().birth)
                                 && rel.isListedByBirth(old)
                                 && (isEarlierSelf || left.equals(came))

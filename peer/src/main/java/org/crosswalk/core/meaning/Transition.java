@@ -165,6 +165,12 @@ final class Transition {
                 next.inputs, input -> input.isOwn() && input.claim().latest().equals(stamp));
         next.inputs = UndoneCopies.lessEchoes(rel, next.inputs, stamp);
         next.marks = State.minus(next.marks, mark -> mark.stamp().equals(stamp));
+        for (Erasure delete : next.erasures) {
+            if (delete.stamp().equals(stamp) && delete.column() == Erasure.ROW) {
+                next.passing =
+                        plusOnce(next.passing, new Erasure(delete.birth(), Erasure.UNDONE, stamp, next.txn, false));
+            }
+        }
         next.erasures = State.minus(next.erasures, erasure -> erasure.stamp().equals(stamp));
     }
 

@@ -128,24 +128,38 @@ final class Translation {
                 && sent.route().covers(now.cause.route());
     }
 
-    /** For a ghost: a tombstone for each correction that it passed on while it was there, and that has been undone since. */
+    /** For a ghost: a tombstone for each correction that it may have passed on while it was there, and that has gone since. */
     List<Cell> undoneSince(Target.Formula formula) {
         List<Cell> tombstones = new ArrayList<>();
         for (Spot spot : formula.owners()) {
             Image ghost = match.rows()[spot.atom()];
-            if (!ghost.life().isLive()
-                    && tables.current(ghost) instanceof Image then
-                    && then.winner(spot.column()) instanceof Cell was
-                    && was.isCorrection()
-                    && !new Orphans(speaker.tables).goesOnElsewhere(ghost.rel(), ghost.life())
-                    && derivation.read(spot).stream()
-                            .noneMatch(cell -> cell.age().equals(was.age())
-                                    ? was.route().isCopy || !cell.route().isCopy
-                                    : cell.age().isAfter(was.age()) && !cell.isFiller())) {
-                tombstones.add(Cell.bare(Value.NULL, was.age(), Route.EMPTY));
+            for (Cell was : !ghost.life().isLive() && tables.current(ghost) instanceof Image then
+                    ? then.cells().get(spot.column())
+                    : List.<Cell>of()) {
+                if (was.isCorrection()
+                        && derivation.read(spot).stream().noneMatch(cell -> keepsOrReplaces(cell, was))
+                        && !standsUnderALaterKey(was, ghost, spot.column())) {
+                    tombstones.add(was.tombstone());
+                }
             }
         }
         return tombstones;
+    }
+
+    private boolean standsUnderALaterKey(Cell was, Image ghost, int column) {
+        return new Orphans(speaker.tables).laterCopy(ghost.rel(), ghost.life()) instanceof Image later
+                && later.cells().get(column).stream()
+                        .anyMatch(cell -> cell.age().equals(was.age()) && !cell.route().isCopy);
+    }
+
+    private static boolean keepsOrReplaces(Cell cell, Cell was) {
+        return cell.age().equals(was.age())
+                ? cell.isCorrection()
+                        && was.route().covers(cell.route())
+                        && (was.route().isCopy || !cell.route().isCopy)
+                : cell.age().isAfter(was.age())
+                        && isEntered(cell)
+                        && cell.author().origin() == was.author().origin();
     }
 
     static boolean isCopyOf(Cell cell, int place) {
