@@ -1,14 +1,12 @@
-# A fast clock dated every history
+# A fast clock dates every history (open)
 
 **Found by** going through the limits in the manual.
 
-**How it showed.** One campus's clock was a year ahead. Edits that its neighbours made afterwards were listed a year ahead too.
+**Seen.** One campus's clock is a year ahead. Edits that its neighbours make afterwards are listed a year ahead too.
 
-**Cause.** A change had no time but its stamp's, and a stamp follows all that its origin has heard.
+**Cause.** A change has no time but its stamp's, and a stamp follows all that its origin has heard. A true time would have to be logged and sent beside it.
 
-**Fix.** While its stamps are over a minute ahead, a peer notes at most once a second which of them it has passed (`Dates`). No change is dated later than that. A peer whose own time of day has gone back notes nothing.
-Sending a true time with each transaction would have changed every frame, and left the wrong campus's edits wrong everywhere.
+**Tried**, in 3d236dfc, and taken back. While its stamps were far ahead, a peer noted when it passed them, and dated no change later than that. That needs no new frame, and mended the test.
+But a laptop that is offline goes on drawing true stamps in the range that was passed, so its edits were dated before they were made. The notes also went with a lost disk.
 
-**Still open.** The notes are not logged, since each would be a transaction to deposit, at every peer and each second. So after a lost disk the stamps' times are back.
-
-**Test.** `TimesInHistoryTest`, where the lost disk is expected to fail.
+**Test.** `TimesInHistoryTest`, expected to fail.

@@ -1,7 +1,6 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
-import org.crosswalk.core.history.Dates;
 import org.crosswalk.core.history.HistorySources;
 import org.crosswalk.core.history.KeptChanges;
 import org.crosswalk.core.history.LossFinder;
@@ -20,18 +19,13 @@ final class KeptHistory {
 
     final HistorySources sources;
     final LossFinder losses;
-    final Dates dates;
 
     private final Core core;
     /** Then clients read the picture, and not these rows. */
     private boolean isBeingUpgraded;
 
-    private long lastDatedStep;
-
     KeptHistory(Core core) {
         this.core = core;
-        dates = new Dates(core.batch, core.meta.clock);
-        lastDatedStep = core.meta.lastStep;
         sources = new HistorySources(core.plan, core.rows, core.visibility, new KeptChanges(core.batch));
         losses = new LossFinder(
                 sources, this::hasReaders, () -> Math.max(core.meta.clock, Tau.clockAt(core.delivery.wallMs()) - 1));
@@ -43,16 +37,6 @@ final class KeptHistory {
 
     private boolean hasReaders() {
         return !isBeingUpgraded && core.recovery.firstRead().servesClients();
-    }
-
-    /** Once a turn has made its steps. */
-    void dateSteps(long wallMs) {
-        if (!hasReaders()) {
-            dates.skipTo(core.meta.clock);
-        } else if (core.meta.lastStep != lastDatedStep) {
-            dates.note(core.meta.clock, wallMs);
-        }
-        lastDatedStep = core.meta.lastStep;
     }
 
     /** Logs a page as a transaction without edits, unless no neighbour would keep it. Returns whether there was one. */

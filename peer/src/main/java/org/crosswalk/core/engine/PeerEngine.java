@@ -232,7 +232,6 @@ public final class PeerEngine implements Engine {
         core.meta.serial = core.replay.serial;
         long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
         mustSync |= core.delivery.flush(frames);
-        core.history.dateSteps(wallMs);
         core.save();
         List<Step> steps = core.steps.takeFresh();
         isBusy |= hasWorked || submissions.isDue(core) || core.jobs.isDue();
@@ -429,7 +428,7 @@ public final class PeerEngine implements Engine {
 
     @Override
     public Optional<Iterator<List<HistoryQuery.Entry>>> history(HistoryQuery question) {
-        return Optional.of(Chronicle.of(core.history.sources, core.history.dates, question));
+        return Optional.of(Chronicle.of(core.history.sources, question));
     }
 
     @Override

@@ -26,24 +26,22 @@ import org.jspecify.annotations.Nullable;
 /** Answers one question. Each element takes about one row's work, and may have no entry. The engine may take turns in between. */
 public final class Chronicle {
     private final HistorySources sources;
-    private final Dates dates;
     private final HistoryQuery question;
     private final Moves moves;
 
     /** The transaction of the client's cursor. */
     private final Tau first;
 
-    private Chronicle(HistorySources sources, Dates dates, HistoryQuery question) {
+    private Chronicle(HistorySources sources, HistoryQuery question) {
         this.sources = sources;
-        this.dates = dates;
         this.question = question;
         moves = new Moves(sources);
         first = question.after() == null ? Tau.NONE : Tau.parse(question.after().split("\\.", 2)[0]);
     }
 
     /** Oldest first. Throws {@link IllegalArgumentException} for a cursor that no entry can have had. */
-    public static Iterator<List<HistoryQuery.Entry>> of(HistorySources sources, Dates dates, HistoryQuery question) {
-        Chronicle chronicle = new Chronicle(sources, dates, question);
+    public static Iterator<List<HistoryQuery.Entry>> of(HistorySources sources, HistoryQuery question) {
+        Chronicle chronicle = new Chronicle(sources, question);
         Rel rel = question.table() == null
                 ? null
                 : sources.plan().rel(question.table().name());
@@ -117,9 +115,7 @@ public final class Chronicle {
                 return found;
             }
         }
-        Tau ahead =
-                dates.firstDatedBefore(question.until(), Tau.max(from, stampAt(Tau.FIRST_NEW_CLOCK, question.since())));
-        return ahead.equals(Tau.NEVER) ? ahead : firstStored(ahead);
+        return Tau.NEVER;
     }
 
     private static Tau stampAt(long era, Instant time) {
@@ -149,7 +145,7 @@ public final class Chronicle {
     }
 
     private boolean isAskedFor(Tau txn) {
-        Instant time = dates.of(txn);
+        Instant time = Instant.ofEpochMilli(txn.wallMs());
         return !time.isBefore(question.since())
                 && time.isBefore(question.until())
                 && (question.user() == null
@@ -165,7 +161,7 @@ public final class Chronicle {
         Table table = sources.plan().rels.get(difference.row().table()).table;
         return new HistoryQuery.Entry(
                 sources.plan().name(change.transaction()),
-                dates.of(change.at()),
+                Instant.ofEpochMilli(change.at().wallMs()),
                 signature(change.at()),
                 new Step.Change(table, difference.row().key(), read(change.before())),
                 new Step.Change(table, difference.row().key(), read(change.after())),

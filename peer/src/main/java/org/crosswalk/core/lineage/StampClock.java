@@ -113,11 +113,7 @@ public final class StampClock {
     }
 
     private void compareWith(long wallMs) {
-        isFarAhead = isFarAhead(meta.clock, wallMs);
-    }
-
-    public static boolean isFarAhead(long clock, long wallMs) {
-        return clock > Tau.clockAt(wallMs + FAR_AHEAD_MS);
+        isFarAhead = meta.clock > Tau.clockAt(wallMs + FAR_AHEAD_MS);
     }
 
     private static long nextWith(long earliest, int micro) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,7 +46,9 @@ public record HistoryPages(PeerClient client) {
             }
             changes.retainAll(asked);
         }
-        return List.copyOf(changes);
+        return changes.stream()
+                .sorted(Comparator.comparing(change -> change.path("time").asText()))
+                .toList();
     }
 
     private void addWithItsPast(JsonNode change, Set<JsonNode> changes, Set<JsonNode> followed) throws IOException {

@@ -75,7 +75,15 @@ public record RemoteTables(
 
     /** The same for answers of which edits are made. No cell that the token may not read passes for a NULL. */
     public List<Answer> queryForEdit(List<String> queries, List<Step.Change> pending) throws IOException {
-        return query(queries, pending, true);
+        try {
+            return query(queries, pending, true);
+        } catch (ApiException e) {
+            // The commands may be upgraded before their peer is.
+            if (e.status() == 400 && String.valueOf(e.getMessage()).contains("unknown field 'for_edit'")) {
+                return query(queries, pending);
+            }
+            throw e;
+        }
     }
 
     private List<Answer> query(List<String> queries, List<Step.Change> pending, boolean isForEdit) throws IOException {

@@ -39,6 +39,10 @@ public final class TablesInForce {
         TablesInForce inForce = new TablesInForce(running.path("tables"));
         SequencedMap<String, Table> tables =
                 new LinkedHashMap<>(Maps.transformValues(inForce.described, inForce::table));
+        // A peer that is still to be upgraded gives no digest, and describes no CHECK.
+        if (!running.has("schema") && tables.values().stream().allMatch(table -> hasColumnsOf(table, peer))) {
+            return remote;
+        }
         return new RemoteTables(
                 new Peer(peer.name(), peer.api(), peer.link(), tables, peer.trust()),
                 remote.client(),
@@ -61,6 +65,15 @@ public final class TablesInForce {
                     .toString());
         }
         return hasher.hash().toString();
+    }
+
+    private static boolean hasColumnsOf(Table table, Peer peer) {
+        return peer.tables().get(table.name()) instanceof Table known
+                && known.columns().stream()
+                        .map(column ->
+                                new Table.Column(column.name(), column.type(), column.notNull(), column.defaultValue()))
+                        .toList()
+                        .containsAll(table.columns());
     }
 
     private Table table(JsonNode table) {

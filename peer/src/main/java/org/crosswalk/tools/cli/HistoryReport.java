@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -34,7 +33,8 @@ final class HistoryReport {
 
     void print(List<JsonNode> entries) throws IOException {
         switch (format) {
-            case TABLE -> table(Lists.transform(entries, HistoryReport::ofOneRow));
+            case TABLE ->
+                table(entries.stream().flatMap(HistoryReport::rowByRow).toList());
             case JSON -> json(entries);
             case CSV -> csv(entries);
         }
@@ -102,8 +102,12 @@ final class HistoryReport {
     }
 
     /** What a key had before a row moved to it was another row's. */
-    private static JsonNode ofOneRow(JsonNode entry) {
-        return entry.has("moved_from") ? entry.<ObjectNode>deepCopy().putNull("before") : entry;
+    private static Stream<JsonNode> rowByRow(JsonNode entry) {
+        return entry.has("moved_from") && entry.hasNonNull("before")
+                ? Stream.<JsonNode>of(
+                        entry.<ObjectNode>deepCopy().putNull("after").<ObjectNode>without("moved_from"),
+                        entry.<ObjectNode>deepCopy().putNull("before"))
+                : Stream.of(entry);
     }
 
     private static List<String> headings(String... more) {

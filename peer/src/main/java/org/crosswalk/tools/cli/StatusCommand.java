@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.crosswalk.core.program.Findings;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.StatusSurvey;
 import org.crosswalk.host.credentials.Credentials;
@@ -51,15 +52,19 @@ final class StatusCommand implements Callable<Integer> {
                 .filter(peer ->
                         !isBundle || Credentials.of(network.folder, peer).exist())
                 .toList();
-        long edition =
-                new Applied(network.folder).inForce(() -> definition).since().clock();
+        Findings applied = Findings.of(new Applied(network.folder).inForce(() -> definition));
         for (String peer : peers) {
             Status status = sweep.statuses().get(peer);
             String problem = sweep.problems().getOrDefault(peer, "");
             String silence = sweep.busy().contains(peer) ? "busy" : "no answer";
             rows.add(
                     status != null
-                            ? row(status, problem, sweep, edition, attachments.getOrDefault(peer, Optional.empty()))
+                            ? row(
+                                    status,
+                                    problem,
+                                    sweep,
+                                    applied.lastEditionFor(peer).clock(),
+                                    attachments.getOrDefault(peer, Optional.empty()))
                             : List.of(peer, silence, "", "", "", "", "", problem));
         }
         Columns.print(rows, spec.commandLine().getOut());

@@ -34,7 +34,8 @@ class ChangedKeysTest extends WithOwnNetwork {
 
         for (String peer : List.of("north", "south")) {
             assertThat(registry.ok("history", peer, "exam", "id=2"))
-                    .containsSubsequence(entered, "new key grade 7", "update grade 7 -> 9")
+                    .containsSubsequence(
+                            entered, "insert grade 8", "delete grade 8", "new key grade 7", "update grade 7 -> 9")
                     .doesNotContain("8 -> 7");
         }
     }

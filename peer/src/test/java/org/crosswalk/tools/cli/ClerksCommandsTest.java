@@ -56,6 +56,10 @@ class ClerksCommandsTest extends WithClerks {
                 "UPDATE exam SET grade = grade + length(remark) * 0",
                 "UPDATE exam SET grade = CASE WHEN remark IS NULL THEN 0 ELSE grade END",
                 "UPDATE exam SET grade = (SELECT count(remark) FROM exam)",
+                "UPDATE exam SET grade = 0 WHERE course NOT IN (SELECT course FROM exam WHERE remark IS NULL OR remark > '')",
+                "UPDATE exam SET grade = 0 WHERE course IN (SELECT a.course FROM exam a JOIN exam b USING (remark))",
+                "UPDATE exam SET grade = 0 WHERE course IN (WITH x(s, c, r, g) AS (SELECT * FROM exam) SELECT c FROM x WHERE r = r)",
+                "UPDATE exam SET grade = (SELECT 1 WHERE exam.remark > '')",
                 "UPDATE exam SET grade = length(coalesce(remark, ''))",
                 "BEGIN; UPDATE exam SET grade = 1; UPDATE exam SET grade = length(remark); COMMIT",
                 "INSERT INTO exam SELECT 3, 'L101', remark, grade FROM exam WHERE course = 'A1'",
@@ -76,7 +80,7 @@ class ClerksCommandsTest extends WithClerks {
                 "remark IS NULL|5 7 1",
                 "remark IS NOT NULL|5 9 6",
                 "NOT (remark = 'x' OR grade = 0)|5 9 6",
-                "coalesce(remark, '') = ''|5 7 1",
+                "coalesce(course, remark) = 'L101'|5 9 1",
                 "lower(course) <> 'a1'|5 9 1"
             })
     void aConditionOnAHiddenCellLeavesItsRowAlone(String condition, String grades) throws Exception {

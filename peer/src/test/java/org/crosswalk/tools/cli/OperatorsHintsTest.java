@@ -41,4 +41,20 @@ class OperatorsHintsTest {
         assertThat(Site.run(0, "restore", scratch.resolve("north.zip"), "--data", scratch.resolve("other/north")))
                 .doesNotContain("For 'up'");
     }
+
+    @Test
+    void nobodyIsBehindForAnotherCampussLaptop() throws Exception {
+        Site site = new Site(scratch.resolve("net"), scratch.resolve("data"));
+        new TestNetwork(site.net()).campus("north").campus("south").students("north", "south");
+        site.up("south");
+        try {
+            Site.run(0, "laptop", site.net(), "north", "pad", "--api", "127.0.0.1:" + TestNetwork.freePort());
+
+            assertThat(Site.run(1, "status", site.net()))
+                    .containsPattern("south +ready")
+                    .doesNotContain("runs an older definition");
+        } finally {
+            site.down();
+        }
+    }
 }

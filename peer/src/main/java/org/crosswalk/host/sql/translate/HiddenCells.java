@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 import org.crosswalk.host.sql.layout.Cells;
+import org.crosswalk.host.sql.syntax.SqlLexer;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.Syntax;
 import org.crosswalk.model.rights.ForbiddenException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cells that a person may not read, in a query from which edits are made. Taken for NULL, they would erase what is computed from them.
- * So a test of one in a WHERE or an ON is neither true nor false, a star gives {@link #MARK} for it, and any other use fails.
+ * So a test of one in the statement's own WHERE is neither true nor false, its own star gives {@link #MARK} for it, and any other use fails.
  *
  * @param columns the names of those that she may read in only some of her rows
  */
@@ -28,12 +29,28 @@ public record HiddenCells(Set<String> columns) {
 
     static final HiddenCells AS_NULL = new HiddenCells(Set.of());
 
-    static HiddenCells of(Rights rights) {
-        return new HiddenCells(rights.tables().values().stream()
+    static HiddenCells of(Rights rights, SqlParser.QueryContext query) {
+        HiddenCells hidden = new HiddenCells(rights.tables().values().stream()
+                .filter(hers -> Syntax.mentions(query, hers.table().name()) > 0)
                 .flatMap(hers -> hers.readable().stream()
                         .filter(column -> PermittedRows.mayHide(hers, column))
                         .map(column -> hers.table().columns().get(column).name()))
                 .collect(Collectors.toSet()));
+        hidden.refuseJoinsByName(query);
+        return hidden;
+    }
+
+    /** USING and NATURAL compare cells without a reference to them. */
+    private void refuseJoinsByName(SqlParser.QueryContext query) {
+        Stream<String> compared =
+                Trees.findAllTokenNodes(query, SqlLexer.NATURAL).isEmpty()
+                        ? Trees.findAllRuleNodes(query, SqlParser.RULE_name).stream()
+                                .filter(name -> name.getParent().getParent() instanceof SqlParser.JoinContext)
+                                .map(HiddenCells::lowerCase)
+                        : columns.stream();
+        compared.filter(columns::contains).findFirst().ifPresent(column -> {
+            throw new ForbiddenException("read " + column + " in every row; join with ON instead");
+        });
     }
 
     public static ForbiddenException refusal(String column) {
@@ -47,10 +64,18 @@ public record HiddenCells(Set<String> columns) {
     }
 
     Term read(SqlParser.ReferenceContext reference, Term cell, Program program) {
-        if (!mayBeHidden(reference) || filterOf(reference) != null) {
-            return cell;
-        }
-        String name = Syntax.unquoted(reference.column);
+        return mayBeHidden(reference) && filterOf(reference) == null
+                ? unlessHidden(Syntax.unquoted(reference.column), cell, program)
+                : cell;
+    }
+
+    Scope.Column ofStar(SqlParser.SelectContext select, Scope.Column column, Program program) {
+        return columns.contains(column.name()) && !isWholeStatement(select)
+                ? new Scope.Column(column.name(), unlessHidden(column.name(), column.term(), program))
+                : column;
+    }
+
+    private static Term unlessHidden(String name, Term cell, Program program) {
         return program.call("readable " + name, cell.type(), List.of(cell), values -> {
             if (values[0].equals(MARK)) {
                 throw refusal(name);
@@ -77,22 +102,41 @@ public record HiddenCells(Set<String> columns) {
     }
 
     private boolean mayBeHidden(SqlParser.ReferenceContext reference) {
-        return columns.contains(Syntax.unquoted(reference.column).toLowerCase(Locale.ROOT));
+        return columns.contains(lowerCase(reference.column));
     }
 
-    /** The outermost test round a reference, if that is in the WHERE or an ON of its own SELECT. */
+    /** The outermost test round a reference in the statement's own WHERE, unless something there puts a value in the place of a NULL. */
     private static SqlParser.@Nullable PredicateContext filterOf(SqlParser.ReferenceContext reference) {
         SqlParser.PredicateContext outermost = null;
-        for (ParseTree part = reference; !(part instanceof SqlParser.QueryContext); part = part.getParent()) {
+        for (ParseTree part = reference;
+                !(part instanceof SqlParser.QueryContext) && !isChoice(part);
+                part = part.getParent()) {
             if (part instanceof SqlParser.PredicateContext predicate
                     && (predicate.test() != null || !(predicate.operand() instanceof SqlParser.TupleContext))) {
                 outermost = predicate;
             }
-            if (part.getParent() instanceof SqlParser.JoinContext
-                    || (part.getParent() instanceof SqlParser.SelectContext select && part.equals(select.where))) {
+            if (part.getParent() instanceof SqlParser.SelectContext select
+                    && part.equals(select.where)
+                    && isWholeStatement(select)) {
                 return outermost;
             }
         }
         return null;
+    }
+
+    private static boolean isChoice(ParseTree part) {
+        return part instanceof SqlParser.CaseContext
+                || (part instanceof SqlParser.CallContext call
+                        && Set.of("coalesce", "ifnull", "nullif").contains(lowerCase(call.name())));
+    }
+
+    /** A row that any other SELECT leaves out may add one to the answer, as under NOT IN or EXCEPT. */
+    private static boolean isWholeStatement(ParseTree select) {
+        return select.getParent() instanceof SqlParser.QueryContext query
+                && Trees.getAncestors(query).stream().noneMatch(SqlParser.QueryContext.class::isInstance);
+    }
+
+    private static String lowerCase(ParseTree name) {
+        return Syntax.unquoted(name).toLowerCase(Locale.ROOT);
     }
 }

@@ -21,7 +21,8 @@ record Selects(Program program, Scope outer) {
             if (item instanceof SqlParser.OutputContext output) {
                 results.add(new Scope.Column(name(output), new Expressions(program, scope).term(output.expr())));
             } else {
-                results.addAll(star((SqlParser.StarContext) item, scope));
+                star((SqlParser.StarContext) item, scope)
+                        .forEach(column -> results.add(program.hidden.ofStar(select, column, program)));
             }
             if (results.size() > MAX_COLUMNS) {
                 throw new StatementException("a SELECT may have " + MAX_COLUMNS + " columns");

@@ -42,7 +42,7 @@ public final class TranslatedQuery {
         SqlParser.QueryContext syntax = Syntax.query(text);
         program = new Program(
                 syntax.stop.getTokenIndex() + 1,
-                isForEdit && rights != null ? HiddenCells.of(rights) : HiddenCells.AS_NULL,
+                isForEdit && rights != null ? HiddenCells.of(rights, syntax) : HiddenCells.AS_NULL,
                 checkpoint);
         try {
             query = TranslationLimit.within(
