@@ -8,4 +8,4 @@
 
 **Fix.** It hears what was said since the delete.
 
-**Test.** `4-a-student-who-was-entered-again-keeps-a-later-name`. `PropertiesTest` plays both networks.
+**Test.** `4-a-student-who-was-entered-again-keeps-a-later-name`. `PropertiesTest` plays the ring.

@@ -37,6 +37,8 @@ final class Draft {
 
     /** The references that a cascade has changed, and no edit. Their parent is the row that it was. */
     final BitSet cascaded = new BitSet();
+    /** The columns that an edit itself has changed, whatever cascades did afterwards. */
+    final BitSet chosen = new BitSet();
 
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** Of a new row: see {@link PassedKeys#toNote}. */
@@ -144,6 +146,15 @@ final class Draft {
             }
         }
         return false;
+    }
+
+    /** An edit may have given another peer's row to a parent that has the former one's number by now. Its key alone would not say so. */
+    void pinChosenParents() {
+        if (base != null && base.own() == null && rel.canBeRekeyed()) {
+            Arrays.stream(rel.key)
+                    .filter(column -> rel.isReference[column] && chosen.get(column))
+                    .forEach(pinned::set);
+        }
     }
 
     boolean hasTypedAValue() {

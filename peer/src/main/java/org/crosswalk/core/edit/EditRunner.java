@@ -321,6 +321,7 @@ public final class EditRunner {
                 draft.typed.set(column);
                 draft.respelled.clear(column);
                 draft.cascaded.clear(column);
+                draft.chosen.set(column, draft.chosen.get(column) || cascaded.length == 0);
                 draft.spelled[column] = value;
             }
         });

@@ -97,6 +97,7 @@ final class OwnEvents {
                 update(draft, draft.base, met);
             }
         }
+        draft.pinChosenParents();
         if (draft.base != null && !draft.isDeleted && !draft.isMoved() && !draft.pinned.isEmpty()) {
             pin(draft, draft.base);
         }
@@ -230,23 +231,34 @@ final class OwnEvents {
                 draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
     }
 
+    /**
+     * An own row that gets a new key is still that row. So is a neighbour's if that drops the old one, whose late edits have no other place.
+     * That is safe only for a row that comes by one route, and of which nothing but the key changes.
+     */
+    private boolean keepsItsBirth(Draft draft, Image row) {
+        Claim support = row.support();
+        return row.own() != null
+                || (row.rel().naming() == null
+                        && support.latest().isSome()
+                        && support.depth() == 1
+                        && !draft.hasTypedAValue()
+                        && shown.row(draft.rel, draft.key()) == null
+                        && rows.get(draft.rel, row.parts().getFirst().key())
+                                        .state()
+                                        .inputs()
+                                        .size()
+                                == 1
+                        && support.homes().stream()
+                                .filter(Home::isOriginal)
+                                .anyMatch(home -> plan.atlas.acceptsDeletes(
+                                        home.table(), support.root().origin(), plan.self)));
+    }
+
     private Cell typedOver(Cell typed, Draft draft, List<Image> met, int column) {
         List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream())
                 .flatMap(row -> row.cells().get(column).stream())
                 .toList();
         return Seen.typedOver(typed, values, plan.atlas);
-    }
-
-    /** An own row that gets a new key is still that row. So is another peer's if that drops the old one, whose late edits have no other place. */
-    private boolean keepsItsBirth(Image row) {
-        Claim support = row.support();
-        return row.own() != null
-                || (row.rel().naming() == null
-                        && support.latest().isSome()
-                        && support.homes().stream()
-                                .filter(Home::isOriginal)
-                                .anyMatch(home -> plan.atlas.acceptsDeletes(
-                                        home.table(), support.root().origin(), plan.self)));
     }
 
     private void insert(Draft draft, List<Image> met) {
@@ -276,7 +288,7 @@ final class OwnEvents {
         Image.Piece moved = draft.base == null ? null : draft.base.own();
         Life former = moved != null
                 ? moved.life()
-                : draft.base != null && draft.isMoved() && keepsItsBirth(draft.base) ? draft.base.life() : null;
+                : draft.base != null && draft.isMoved() && keepsItsBirth(draft, draft.base) ? draft.base.life() : null;
         Tau birth = former != null ? former.birth() : stamp.inRound(typedKeys.size());
         Cell exists = cell(
                 new Value.Bool(true),
@@ -353,7 +365,7 @@ final class OwnEvents {
         Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
         Cell repeated =
                 cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
-        return Seen.asBefore(keepsItsBirth(base) ? repeated.asOldAs(old) : repeated, old)
+        return Seen.asBefore(keepsItsBirth(draft, base) ? repeated.asOldAs(old) : repeated, old)
                 .takenAlong();
     }
 

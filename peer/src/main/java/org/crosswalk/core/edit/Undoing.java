@@ -24,6 +24,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
+import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -95,6 +96,7 @@ public final class Undoing {
         taken.forEach(this::requireNotAccepted);
         taken.forEach(change -> requireNothingSince(change, taken));
         taken.forEach(this::requireNotTakenOver);
+        taken.forEach(this::requireSameParents);
         taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
@@ -342,6 +344,17 @@ public final class Undoing {
                                     .noneMatch(support -> !support.isOwn() && repeats(support.claim(), change)),
                     () -> plan.name(move) + " has entered " + describe(change)
                             + " under another key since; edit that row instead");
+        }
+    }
+
+    private void requireSameParents(Change change) {
+        List<Table.ForeignKey> references = change.kind == State.ERASE ? change.rel.table.foreignKeys() : List.of();
+        if (!references.isEmpty()
+                && new Tables(plan, rows.present().before(target)).row(change.rel, change.row) instanceof Image child
+                && child.life().births().has(change.body.birth())) {
+            references.forEach(reference -> require(
+                    !new PassedKeys(shown, rows.present()).hasPassedOnSince(target, child, reference),
+                    () -> describe(change) + " would refer to another row of " + reference.parent() + " than it did"));
         }
     }
 

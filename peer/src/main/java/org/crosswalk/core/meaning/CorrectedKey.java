@@ -76,6 +76,13 @@ final class CorrectedKey {
                 life.marks.stream().filter(mark -> mark.column() == column).map(Mark::cell));
     }
 
+    /** The age of the latest correction of a key column, also of one that moves nothing; or 0. */
+    static Tau lastEdit(Image row, int column) {
+        return row.rel().keyPlace[column] < 0
+                ? Tau.NONE
+                : corrections(row.life(), column).map(Cell::age).reduce(Tau.NONE, Tau::max);
+    }
+
     private static Cell asEntered(Cell cell) {
         return cell.with(cell.value(), Cell.Kind.ENTERED);
     }

@@ -28,20 +28,19 @@ public record PassedKeys(Tables shown, World whole) {
     /** Whether a child would now belong to a later holder of its parent's number. */
     public boolean hasChangedHands(Image child, Table.ForeignKey reference) {
         Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
-        List<Cell> cells = Arrays.stream(access.columns())
-                .mapToObj(column -> child.winner(
-                        reference.columns().get(reference.parentColumns().indexOf(column))))
-                .toList();
-        Stamps meant = cells.stream().allMatch(Cell::isInsert)
+        List<Cell> cells = cells(child, reference, access);
+        Tau confirmed = reference.columns().stream()
+                .map(column -> CorrectedKey.lastEdit(child, column))
+                .reduce(Tau.NONE, Tau::max);
+        Stamps meant = confirmed.isNone() && cells.stream().allMatch(Cell::isInsert)
                 ? child.support().support().seen()
                 : Stamps.NONE;
         if (!(parent(shown, access, cells) instanceof Image holder)
                 || holder.parts().stream().anyMatch(part -> meant.any(part.life().births::has))) {
             return false;
         }
-        Tau written = since(child, cells);
-        Tau taken = since(
-                holder, Arrays.stream(access.columns()).mapToObj(holder::winner).toList());
+        Tau written = Tau.max(confirmed, since(child, cells));
+        Tau taken = taken(holder, access);
         Image former = meant.size() > 0 && ghost(meant, access, cells) instanceof Image noted
                 ? noted
                 : taken.isAfter(written) ? parent(after(written), access, cells) : null;
@@ -59,9 +58,40 @@ public record PassedKeys(Tables shown, World whole) {
             return areEntered
                     && !(then.current(child) instanceof Image row && row.life().isLive());
         }
+        return isAnother(left, newcomer, then);
+    }
+
+    /** Whether a child that a transaction has ended would come back to a row that has taken its parent's number since. */
+    public boolean hasPassedOnSince(Tau txn, Image child, Table.ForeignKey reference) {
+        Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
+        List<Cell> cells = cells(child, reference, access);
+        return parent(shown, access, cells) instanceof Image holder
+                && taken(holder, access).isAfter(txn)
+                && parent(new Tables(shown.plan, whole.before(txn)), access, cells) instanceof Image former
+                && !Sameness.shareABirth(former, holder)
+                && shown.current(former) instanceof Image left
+                && isAnother(left, holder, shown);
+    }
+
+    private static boolean isAnother(Image left, Image newcomer, Tables tables) {
         return left.life().isLive()
-                || Sameness.hasMovedOn(then.world, left.rel(), left.life())
-                || (areEntered && !left.life().isHidden && !Sameness.mayBeEnteredAgain(left, newcomer));
+                || Sameness.hasMovedOn(tables.world, left.rel(), left.life())
+                || (isEntered(left)
+                        && isEntered(newcomer)
+                        && !left.life().isHidden
+                        && !Sameness.mayBeEnteredAgain(left, newcomer));
+    }
+
+    private static List<Cell> cells(Image child, Table.ForeignKey reference, Access access) {
+        return Arrays.stream(access.columns())
+                .mapToObj(column -> child.winner(
+                        reference.columns().get(reference.parentColumns().indexOf(column))))
+                .toList();
+    }
+
+    private static Tau taken(Image holder, Access access) {
+        return since(
+                holder, Arrays.stream(access.columns()).mapToObj(holder::winner).toList());
     }
 
     private static boolean isBy(int peer, List<Cell> reference) {
