@@ -187,7 +187,7 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
     /** The same value by another route may rest on this one. */
     private static boolean confirms(Cell cell, Cell entry) {
         return cell.age().equals(entry.age())
-                ? cell.route().equals(entry.route())
+                ? cell.route().equals(entry.route()) && cell.isFiller() == entry.isFiller()
                 : cell.age().isAfter(entry.age()) && cell.kind() != Cell.Kind.NULL;
     }
 
