@@ -55,6 +55,7 @@ A commit that has waited should lose to a later edit.
 
 This was first given up, in the belief that the editor, the holds and the seals all need an own transaction to be the latest. Only the editor does, and only for the rows that it reads.
 A copy of the simulator dated each transaction back by up to 20 s. Without the check that a stamp follows all that its peer has shown, 297 of 300 seeds passed. Two were too large or too slow to judge, and one sent too many bytes, as it did without the dating.
+A tester then found what that missed: a reuse of a key went back before another campus's exam for the former student, which became the new one's. So a commit that frees a key or a name is not dated back.
 
 ## What whole commits cost
 

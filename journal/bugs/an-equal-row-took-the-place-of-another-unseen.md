@@ -4,6 +4,6 @@
 
 **Cause.** A step named a row only if its values had changed, or it had moved.
 
-**Fix.** It also names one that its origin has entered anew. A row that many give, as exams give their course, stays the same. Some applications save a list by deleting and entering it, so the old unshared columns are kept in `crosswalk.set_aside`.
+**Fix.** It also names one that its origin has entered anew. A row that many give, as exams give their course, stays the same. Some applications save a list by deleting and entering it, so unshared children stay, and the old unshared columns are kept in `crosswalk.deleted`.
 
 **Test.** `AttachedKeysTest.aLaterRowWithTheSameValuesGetsNoUnsharedColumns`, `MergedEditsTest.aLaterRowWithTheSameValuesIsNotTheOneThatWasRead`.

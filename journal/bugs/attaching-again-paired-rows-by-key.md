@@ -4,6 +4,6 @@
 
 **Cause.** A row was the peer's only if key and name both agreed, and otherwise new.
 
-**Fix.** It is also the peer's if just one of the two differs (`Reattachment`). One that the peer has deleted since the detachment is listed as orphaned.
+**Fix.** It is also the peer's if just the key differs (`Reattachment`). Taking a new name under an old id for a correction was tried, and moved a grade to another course after a reload. So that stays held, and the manual has the way on. One that the peer has deleted since the detachment is listed as orphaned.
 
-**Test.** `AttachedKeysTest.aNumberOrAnIdThatIsCorrectedWhileDetachedStaysWithItsRow` and `anEditWhileDetachedBringsNoDeletedRowBack`.
+**Test.** `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated` and `anEditWhileDetachedBringsNoDeletedRowBack`.

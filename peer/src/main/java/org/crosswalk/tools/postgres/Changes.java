@@ -3,6 +3,7 @@ package org.crosswalk.tools.postgres;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +128,14 @@ final class Changes {
 
     boolean vacates(@Nullable RowKey key) {
         return from(key) instanceof RowChange change && !change.staysPut();
+    }
+
+    /** Whether a row gives up its key or a UNIQUE value. Were that dated back, others' later references would mean its successor. */
+    boolean freesAName() {
+        return byOldKey.values().stream()
+                .anyMatch(change -> !change.staysPut()
+                        || change.shared().table().uniques().stream()
+                                .anyMatch(rule -> !Collections.disjoint(rule, change.changedColumns())));
     }
 
     /** The keys that pass from one row to another. */

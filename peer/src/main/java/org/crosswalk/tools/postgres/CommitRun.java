@@ -88,7 +88,7 @@ final class CommitRun {
             }
             run.add(edits);
         }
-        return post(List.copyOf(commits.keySet()), run);
+        return post(commits, run);
     }
 
     private boolean mayMeetARow(RowChange change) {
@@ -135,18 +135,17 @@ final class CommitRun {
         return isSure ? edits.list(step != null) : List.of();
     }
 
-    private Result post(List<Outbox.Batch> batches, List<List<Edit>> run) throws IOException {
+    private Result post(SequencedMap<Outbox.Batch, Changes> commits, List<List<Edit>> run) throws IOException {
+        List<Outbox.Batch> batches = List.copyOf(commits.keySet());
+        List<Changes> changes = List.copyOf(commits.values());
         SequencedMap<UUID, String> transactions = new LinkedHashMap<>();
         if (!run.isEmpty()) {
             byte[] body = Json.bytes(out -> {
                 out.writeStartArray();
                 for (int i = 0; i < run.size(); i++) {
-                    Edit.Terms terms = new Edit.Terms(
-                            true,
-                            isInParts ? true : null,
-                            step,
-                            List.of(),
-                            batches.get(i).waitedMs());
+                    long waitedMs =
+                            changes.get(i).freesAName() ? 0 : batches.get(i).waitedMs();
+                    Edit.Terms terms = new Edit.Terms(true, isInParts ? true : null, step, List.of(), waitedMs);
                     RemoteTables.write(out, batches.get(i).id().toString(), null, terms, run.get(i));
                 }
                 out.writeEndArray();

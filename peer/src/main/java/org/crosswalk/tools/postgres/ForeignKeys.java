@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
@@ -100,6 +101,12 @@ final class ForeignKeys {
     }
 
     void check(List<RowChange> written) throws SQLException {
+        Changes all = Changes.of(written);
+        // Some applications save a row by deleting it and entering it again.
+        Predicate<RowChange> isRetyped = change -> change.after() == null
+                && all.to(change.key()) instanceof RowChange next
+                && next.before() == null
+                && Objects.equals(next.after(), change.before());
         for (Rule rule : rules) {
             if (!rule.isShared() && rule.parent().shared() instanceof SharedTable parent) {
                 keepWithTheirParents(
@@ -108,7 +115,7 @@ final class ForeignKeys {
                         parent,
                         rule.parent()
                                 .altering(parent, written)
-                                .filter(change -> change.before() != null)
+                                .filter(change -> change.before() != null && !isRetyped.test(change))
                                 .toList());
             }
         }

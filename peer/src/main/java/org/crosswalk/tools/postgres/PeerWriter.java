@@ -159,7 +159,7 @@ final class PeerWriter {
             throws SQLException, IOException, InterruptedException {
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
 
-        Answer answer = commitThroughRaces(id, waitedMs, true, orphans -> {
+        Answer answer = commitThroughRaces(id, commit.freesAName() ? 0 : waitedMs, true, orphans -> {
             orphans.addAll(crossing.orphans());
             return feed.pending().translate(crossing.onward(), orphans);
         });

@@ -74,7 +74,7 @@ final class Reattachment {
                 outdated.add(insert);
                 continue;
             }
-            if (there == null || !isOneRow(insert, there)) {
+            if (there == null || !shared.naming().mayBeOne(own, there)) {
                 if (isGone(insert)) {
                     outdated.add(insert);
                     continue;
@@ -114,27 +114,6 @@ final class Reattachment {
         return shared.all().stream()
                 .filter(i -> row.get(i).isReal() && !Placeholders.mayShowAs(shared, i, there.get(i), row.get(i)))
                 .toList();
-    }
-
-    /** Either side may have corrected the name. But a reload may also have given the id to somebody else. */
-    private boolean isOneRow(RowChange insert, List<Value> there) throws SQLException, IOException {
-        SharedTable shared = insert.shared();
-        List<Value> own = Objects.requireNonNull(insert.after());
-        if (shared.naming().mayBeOne(own, there)) {
-            return true;
-        }
-        List<Integer> name = shared.naming().names().getFirst();
-        List<Integer> different = different(shared, there, own);
-        return name.containsAll(different)
-                && shared.all().stream()
-                        .anyMatch(i -> !name.contains(i)
-                                && !shared.key().contains(i)
-                                && own.get(i).isReal()
-                                && own.get(i).equals(there.get(i)))
-                && insert.with(there, own).newParents().isEmpty()
-                && peer.find(shared.table(), name, List.of(SharedTable.pick(own, name)))
-                        .isEmpty()
-                && !isInPostgres(shared, name, there);
     }
 
     private boolean isInPostgres(SharedTable shared, List<Integer> columns, List<Value> row) throws SQLException {

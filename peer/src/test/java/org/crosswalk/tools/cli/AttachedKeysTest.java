@@ -518,7 +518,7 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    void aNumberOrAnIdThatIsCorrectedWhileDetachedStaysWithItsRow() throws Exception {
+    void afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated() throws Exception {
         north(student("S1", "Ann") + student("S2", "Bob"));
         attach("north");
         assertThat(detach().exitCode()).isZero();
@@ -527,6 +527,12 @@ class AttachedKeysTest extends WithLikeCampuses {
 
         north("UPDATE student SET number = 'S7' WHERE name = 'Ann'; UPDATE student SET id = 9 WHERE name = 'Bob'");
         attach("north");
+        assertThat(north("SELECT reason FROM crosswalk.held"))
+                .contains("is one row in PostgreSQL, and another at the peer");
+        assertThat(detach().exitCode()).isZero();
+        north("UPDATE student SET number = 'S1' WHERE name = 'Ann'");
+        attach("north");
+        north("UPDATE student SET number = 'S7' WHERE name = 'Ann'");
 
         awaitAtBoth(
                 "SELECT number, e.by_south FROM student s JOIN exam e ON student = s.id ORDER BY 1",
@@ -584,5 +590,23 @@ class AttachedKeysTest extends WithLikeCampuses {
         awaitAtBoth(EXAMS, "S1|Bob||");
         assertThat(north("SELECT count(by_north) FROM student")).isEqualTo("0");
         assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("on Ann", "exam");
+    }
+
+    @Test
+    void aWaitingReuseOfAKeyTakesNoChildOfTheFormerRow() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        registry.ok("wait");
+        stopAttach("north");
+        north("DELETE FROM guest");
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        letAnHourPass("north");
+        south("INSERT INTO visit (guest, term) VALUES ('S1', 1)");
+
+        attach("north");
+
+        registry.ok("wait");
+        assertThat(registry.rows("south", "SELECT g.name FROM visit JOIN guest g ON guest = number"))
+                .doesNotContain("Bob");
     }
 }

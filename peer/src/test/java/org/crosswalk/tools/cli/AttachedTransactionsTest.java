@@ -36,10 +36,7 @@ class AttachedTransactionsTest extends WithLikeCampuses {
         stopAttach("south");
 
         sql("south", "UPDATE sitting SET seats = 6");
-        sql("south", """
-                CREATE FUNCTION age() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.since = NEW.since - interval '1 hour'; RETURN NEW; END $$;
-                CREATE TRIGGER an_hour_passes BEFORE INSERT ON crosswalk.outbox FOR EACH ROW EXECUTE FUNCTION age();
-                ALTER TABLE crosswalk.outbox ENABLE ALWAYS TRIGGER an_hour_passes""");
+        letAnHourPass("south");
         registry.commit("north", "UPDATE sitting SET seats = 9");
         attach("south");
 

@@ -72,4 +72,17 @@ class AttachedUnsharedTest extends WithLikeCampuses {
         assertThat(north("UPDATE guest SET remark = 'ramp' WHERE name = 'Ann' RETURNING number"))
                 .isEqualTo("S2");
     }
+
+    @Test
+    void aRowThatIsRetypedKeepsItsUnsharedChildren() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        north("CREATE TABLE card (guest text REFERENCES guest)");
+        attach("north");
+        north("INSERT INTO card VALUES ('S1')");
+
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        south("INSERT INTO visit (guest, term) VALUES ('S1', 1)");
+
+        awaitRows("north", "SELECT term FROM visit; TABLE crosswalk.held", "1");
+    }
 }

@@ -60,6 +60,14 @@ abstract class WithLikeCampuses extends WithTwoDatabases {
         assumeTrue(Integer.parseInt(north("SHOW server_version_num")) >= 150_000);
     }
 
+    /** For the commits that attach has yet to read. */
+    void letAnHourPass(String database) throws SQLException {
+        sql(database, """
+                CREATE FUNCTION age() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.since = NEW.since - interval '1 hour'; RETURN NEW; END $$;
+                CREATE TRIGGER an_hour_passes BEFORE INSERT ON crosswalk.outbox FOR EACH ROW EXECUTE FUNCTION age();
+                ALTER TABLE crosswalk.outbox ENABLE ALWAYS TRIGGER an_hour_passes""");
+    }
+
     void awaitHeld(int count) throws Exception {
         awaitRows("north", "SELECT count(*) FROM crosswalk.held", String.valueOf(count));
     }
