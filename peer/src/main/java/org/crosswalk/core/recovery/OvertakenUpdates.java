@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.lineage.StampClock;
@@ -34,9 +33,9 @@ final class OvertakenUpdates {
 
     /** Once the log is back. Doing it twice adds nothing, since a cell then ends with the restored peer's value. */
     static void repeat(Layers layers, StampClock clock) {
+        NavigableSet<Tau> restored = SetAside.ownStamps(layers.batch());
         long now = Tau.clockAt(layers.delivery().wallMs());
-        NavigableSet<Tau> restored = layers.meta().clock > now ? SetAside.ownStamps(layers.batch()) : new TreeSet<>();
-        if (restored.isEmpty()) {
+        if (restored.isEmpty() || layers.meta().clock <= now) {
             return;
         }
         Map<Address, Change> typed = new HashMap<>();

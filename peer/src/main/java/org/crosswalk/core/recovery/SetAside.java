@@ -16,7 +16,6 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
-import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -37,7 +36,16 @@ public final class SetAside {
     public static void allEvents(Plan plan, Replay replay, Store store) {
         Wipe.clear(store, Space.SET_ASIDE);
         Batch batch = new Batch(store);
-        batch.put(ownKey(), new Encoder().tau(DiskState.lastOfBackup(batch)).tau(new Meta(batch).lastLogged));
+        batch.scan(
+                Space.LOG.key(),
+                Space.LOG.key().tau(DiskState.lastOfBackup(batch).next()),
+                (key, _) -> {
+                    Tau stamp = Decoder.ofKey(key).tau();
+                    if (DiskState.isRestored(batch) && stamp.isOfRestoredPeer()) {
+                        batch.put(ownKey().tau(stamp), Batch.NOTHING);
+                    }
+                    return stamp.isOfRestoredPeer();
+                });
         batch.commit();
         long pages = 0;
         for (Rel rel : plan.rels) {
@@ -57,38 +65,11 @@ public final class SetAside {
         return Space.SET_ASIDE.key().number(0);
     }
 
-    /**
-     * Once the log is back: those of the transactions that were committed on the old copy since it was put back. Each entry names the one
-     * before it, so the two histories are followed from their ends until they meet. It is empty if they do not.
-     */
+    /** Those of the transactions that were committed on the old copy since it was restored. */
     static NavigableSet<Tau> ownStamps(Batch batch) {
         NavigableSet<Tau> stamps = new TreeSet<>();
-        if (!(batch.get(ownKey()) instanceof byte[] record)) {
-            return stamps;
-        }
-        Decoder in = new Decoder(record);
-        Tau lastOfBackup = in.tau();
-        Tau own = in.tau();
-        Tau[] last = {own};
-        batch.scan(Space.LOG.key(), Space.LOG.key().tau(own), (key, entry) -> {
-            last[0] = new Decoder(entry).tau().isSome() ? Decoder.ofKey(key).tau() : last[0];
-            return true;
-        });
-        for (Tau lost = last[0]; !own.equals(lost); ) {
-            if (lost.isNone()) {
-                return new TreeSet<>();
-            } else if (own.isAfter(lost)) {
-                stamps.add(own);
-                own = predecessor(own, batch);
-            } else {
-                lost = predecessor(lost, batch);
-            }
-        }
-        return stamps.tailSet(own.isNone() ? Tau.NEVER : lastOfBackup, false);
-    }
-
-    private static Tau predecessor(Tau stamp, Batch batch) {
-        return batch.get(Space.LOG.key().tau(stamp)) instanceof byte[] entry ? new Decoder(entry).tau() : Tau.NONE;
+        batch.forEach(ownKey(), (key, _) -> stamps.add(new Decoder(key, ownKey().size()).tau()));
+        return stamps;
     }
 
     /** Adds an entry to a log that has yet to be read. */
