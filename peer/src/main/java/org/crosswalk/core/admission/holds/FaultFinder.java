@@ -90,6 +90,7 @@ final class FaultFinder {
             case FOREIGN_KEY -> {
                 findMissingParents(item, sound, faults);
                 findOthersChildren(item, faults);
+                findMergedChild(item, sound, faults);
                 findLeftChildren(item, sound == null && item.isUntested ? item.before : sound, faults);
                 new PassedKeyFinder(rows, visibility, constraints, blame, purpose).find(item, sound, faults);
             }
@@ -222,6 +223,20 @@ final class FaultFinder {
                         faults.add(missingParent(child, reference, values, false));
                     }
                 }
+            }
+        }
+    }
+
+    /** A newcomer's exam may have the key of the former owner's, and so change no reference. */
+    private void findMergedChild(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
+        for (Reference reference : constraints.of(item.row.rel).parents()) {
+            if (visibility.hasHolds()
+                    && item.isWritten
+                    && !reference.child().differ(sound, item.now())
+                    && reference.child().of(item.now()) instanceof Value[] values
+                    && constraints.exists(
+                            reference.parent(), values, parent -> isFormerOwner(parent, item.row, reference))) {
+                faults.add(wrongParent(item.row, reference, values));
             }
         }
     }
