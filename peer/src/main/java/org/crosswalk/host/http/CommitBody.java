@@ -35,11 +35,7 @@ record CommitBody(
     static CommitBody read(byte[] body, Peer peer) throws IOException {
         try (JsonParser in = Json.FACTORY.createParser(body)) {
             in.nextToken();
-            CommitBody transaction = read(in, peer, List.of());
-            if (in.nextToken() != null) {
-                throw new MalformedException("there is more after the transaction's closing brace");
-            }
-            return transaction;
+            return read(in, peer, List.of());
         }
     }
 
@@ -75,6 +71,9 @@ record CommitBody(
             }
         }
 
+        if (in.getParsingContext().inRoot() && in.nextToken() != null) {
+            throw new MalformedException("there is more after the transaction's closing brace");
+        }
         if (!Boolean.FALSE.equals(more) && edits.stream().allMatch(Edit.Expect.class::isInstance)) {
             throw new MalformedException("a transaction needs 'edits', with at least one edit that is not an expect");
         }

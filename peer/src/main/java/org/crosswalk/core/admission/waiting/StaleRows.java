@@ -130,8 +130,7 @@ final class StaleRows {
             if (notice.isTested() && notice.to() != plan.self) {
                 rows.put(row(constants.reach().tableOf(notice.head()), notice.key()), Absence.of(notice));
             }
-            if (notice.effects().stream()
-                    .anyMatch(effect -> effect.kind() == Effect.ENDS || effect.kind() == Effect.ERASES)) {
+            if (notice.effects().stream().anyMatch(effect -> effect.kind() == Effect.ENDS)) {
                 rows.put(rowHere(notice.birth()), Absence.of(notice));
                 enders.set(wave.origin());
             }
