@@ -26,7 +26,7 @@ It costs a second copy of a limited laptop's changes, and an index entry for eac
 
 ## Decisions within it
 
-- **"Has ever met the right", not "meets it at the stamp".** A teacher is offline from Monday, a student changes faculty on Tuesday, and the sheet is entered on Wednesday. By the stamp alone the whole sheet would be refused.
+- **"Has ever met the right", not "meets it at the stamp".** A teacher is offline from Monday, a student changes faculty on Tuesday, and the sheet is entered on Wednesday. By the stamp alone the whole sheet would be refused. That was too wide: an edit is now [judged by what the laptop had been sent](verdicts-on-laptops.md).
 - **Rights only grow.** Judging by the edition in force at a stamp would trust the holder's clock, and would depend on when the campus took that edition up. So the present rights count for all transactions, as trust does.
   A further right then lifts a refusal by itself, and `apply` refuses fewer, which would take back accepted grades.
 - **`may` is in the laptop's `peer.toml`.** In the campus's, removing the laptop's folder would leave a name that no longer parses.

@@ -1,4 +1,4 @@
-# Open: a merged duplicate's exam vanishes beside a campus with ids
+# A merged duplicate's exam vanished beside a campus with ids
 
 **Found by** a tester who had not written the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The exam ends under the number that it had, so its author is told of no move, and loses its student.
 
-**Fix.** None yet.
+**Fix.** [Such a move is logged](an-exam-that-was-given-to-the-next-owner-of-its-number-was-held.md).
 
-**Test.** None yet.
+**Test.** `4-a-merged-duplicates-exam-stays-beside-a-campus-with-ids`.
