@@ -142,14 +142,15 @@ final class Reattachment {
                                 && shared.naming().mayBeOne(own, then));
     }
 
-    /** Whether a row that the database had when it left has lost one of these keys, and the database has put no other there. */
+    /** Whether a row that the database had when it left has lost one of these keys for good, and the database has put no other there. */
     private boolean hasLeft(List<RowKey> keys) throws IOException {
         for (RowKey key : Iterables.filter(keys, key -> detached > 0 && key.isReal())) {
             List<PeerRows.Past> since = peer.history(outbox.installation().table(key.table()), key).stream()
                     .filter(past -> Outbox.numberOf(past.transaction()) > detached)
                     .toList();
             if (since.stream().anyMatch(past -> past.change().after() == null)
-                    && since.getFirst().change().before() != null
+                    && since.getFirst().change().before() instanceof List<Value> then
+                    && !then.equals(since.getLast().change().after())
                     && since.stream()
                             .noneMatch(past ->
                                     peer.isOwn(past.transaction()) && Outbox.numberOf(past.transaction()) > attached)) {

@@ -609,4 +609,34 @@ class AttachedKeysTest extends WithLikeCampuses {
         assertThat(registry.rows("south", "SELECT g.name FROM visit JOIN guest g ON guest = number"))
                 .doesNotContain("Bob");
     }
+
+    @Test
+    void anUndoneDeleteTakesNothingThatWasEnteredWhileDetached() throws Exception {
+        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        assertThat(detach().exitCode()).isZero();
+        registry.ok("undo", registry.commit("south", "DELETE FROM guest"));
+        registry.ok("wait");
+
+        north("UPDATE guest SET by_north = 'late'; INSERT INTO visit (guest, term) VALUES ('S1', 1)");
+        attach("north");
+
+        awaitAtBoth("SELECT term, g.by_north FROM visit JOIN guest g ON guest = number", "1|late");
+    }
+
+    @Test
+    @ExpectedToFail("a child refers to whoever has the key, and one commit never leaves that empty")
+    void aReuseOfAKeyInOneWaitingCommitTakesNoChildOfTheFormerRow() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        registry.ok("wait");
+        stopAttach("north");
+        north("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        south("INSERT INTO visit (guest, term) VALUES ('S1', 1)");
+
+        attach("north");
+
+        assertThat(registry.rows("north", "SELECT g.name FROM visit JOIN guest g ON guest = number"))
+                .doesNotContain("Bob");
+    }
 }
