@@ -17,7 +17,8 @@ enum EarlierRelease {
     FORMAT_9("0487a0ad"),
     FORMAT_10("9e88edc5"),
     FORMAT_11("5f680421"),
-    FORMAT_12("add9c172");
+    FORMAT_12("add9c172"),
+    FORMAT_13("57ca0f9c");
 
     private final String commit;
 
