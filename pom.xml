@@ -94,6 +94,10 @@
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+EnableDynamicAgentLoading -Dcrosswalk.fork=${surefire.forkNumber}</argLine>
           <!-- Test classes run in one JVM for each four cores. The JVM's number decides which ports it takes. -->
           <forkCount>0.25C</forkCount>
+          <environmentVariables>
+            <!-- The tests' peers live for seconds, too short for the optimising compiler to pay. -->
+            <CROSSWALK_JAVA_OPTS>-XX:TieredStopAtLevel=1</CROSSWALK_JAVA_OPTS>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -56,10 +56,10 @@ public final class Machine {
             List<String> command = new ArrayList<>(launcher());
             command.addAll(Math.max(0, command.indexOf("-cp")), options);
             command.addAll(List.of("peer", network.toString(), name, "--data", data().toString()));
-            process = new ProcessBuilder(command)
+            ProcessBuilder builder = new ProcessBuilder(command)
                     .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
-                    .start();
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()));
+            process = command.contains("-cp") ? ClassArchive.start(builder) : builder.start();
         }
     }
 
@@ -156,7 +156,7 @@ public final class Machine {
                 // These peers live for seconds, too short for the optimising compiler to pay.
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
-                System.getProperty("java.class.path"),
+                ClassArchive.jarsFirst(System.getProperty("java.class.path")),
                 "org.crosswalk.tools.cli.Main");
     }
 }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The data folders, backups and secrets that each release wrote open whole. {@code formats/make.sh} tells what was
  * entered. Never write those files again with a later version: a change of format needs a migration.
  */
+@Execution(ExecutionMode.CONCURRENT)
 @Timeout(300)
 @ParameterizedClass
 @EnumSource(EarlierRelease.class)

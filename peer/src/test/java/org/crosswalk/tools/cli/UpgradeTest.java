@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * This release shows what each earlier one showed, on the data that that wrote. {@code formats/make-edits.sh} tells what was
  * entered, and has noted that release's own tables.
  */
+@Execution(ExecutionMode.CONCURRENT)
 @Timeout(300)
 @ParameterizedClass
 @EnumSource(
