@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ public final class People {
     /** Names that bundle's folder of credentials. */
     private final Path borrower;
 
+    /** Has a line with the hash of each ended token that is not yet in the peer's log. */
+    private final Path unlogged;
+
     private final Map<String, Person> byTokenHash = new HashMap<>();
     private List<?> readVersion = List.of();
 
@@ -53,6 +57,7 @@ public final class People {
         removed = requireNonNull(folder.getParent()).resolveSibling(".removed");
         lent = folder.resolve(".lent-people");
         borrower = folder.resolve(".lent-to");
+        unlogged = folder.resolve(".unlogged-removals");
     }
 
     public List<Person> list() throws IOException {
@@ -75,6 +80,12 @@ public final class People {
 
     private boolean hasRemoved(Person person) {
         return Files.exists(removed.resolve(hash(person.tokenHash())));
+    }
+
+    /** Those whose tokens are taken. */
+    public synchronized List<Person> admitted() {
+        refresh();
+        return List.copyOf(byTokenHash.values());
     }
 
     /** Tells whether two folders have the same people. */
@@ -115,6 +126,8 @@ public final class People {
                         PrivateFiles.write(
                                 PrivateFiles.createSharedFolder(removed).resolve(hash(person.tokenHash())), "");
                     }
+                    saveUnlogged(Stream.concat(
+                            unloggedRemovals().stream(), gone.stream().map(Person::tokenHash)));
                     if (!gone.isEmpty()
                             && borrower() instanceof People other
                             && other.list().containsAll(gone)) {
@@ -122,6 +135,30 @@ public final class People {
                     }
                     return !gone.isEmpty();
                 });
+    }
+
+    /** The hashes of the ended tokens that the peer has yet to log. */
+    public List<String> unloggedRemovals() throws IOException {
+        return Files.exists(unlogged) ? Files.readAllLines(unlogged) : List.of();
+    }
+
+    public void noteLogged(String tokenHash) throws IOException {
+        PrivateFiles.underLock(folder, () -> {
+            saveUnlogged(unloggedRemovals().stream().filter(other -> !other.equals(tokenHash)));
+            return true;
+        });
+    }
+
+    private void saveUnlogged(Stream<String> tokenHashes) throws IOException {
+        PrivateFiles.writeForFoldersOwner(unlogged, tokenHashes.collect(Collectors.joining("\n")));
+    }
+
+    /** Takes out those who have been removed in another folder. */
+    public void drop(List<Person> gone) throws IOException {
+        PrivateFiles.underLock(folder, () -> {
+            save(list().stream().filter(person -> !gone.contains(person)).toList());
+            return true;
+        });
     }
 
     /** People have one home. What stayed in force here would be outdated by the next change. */

@@ -55,6 +55,7 @@ public final class Keeper {
     private final Links links;
     private final LastVersion lastVersion;
     private final RecentRequests recentRequests;
+    private final RemovedPeople removedPeople;
     private final Meters meters = new Meters();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private volatile Instance instance;
@@ -85,6 +86,7 @@ public final class Keeper {
         this.links = links;
         lastVersion = new LastVersion(credentials);
         recentRequests = new RecentRequests(credentials.folder(), credentials.peerKey(), RecentRequests.USUAL_COUNT);
+        removedPeople = new RemovedPeople(credentials);
         this.instance = open(data.openStore());
     }
 
@@ -184,6 +186,7 @@ public final class Keeper {
             instance.forgetOldSteps();
             instance.noteKeys(keyring);
             instance.version(0).ifPresent(lastVersion::note);
+            removedPeople.log(instance);
         } else if (!diskFull && !isDamaged) {
             reopen();
         }
@@ -277,6 +280,7 @@ public final class Keeper {
                     new SecureRandom().nextLong());
             Engine engine = Engines.open(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
             engine.knowOf(latest);
+            removedPeople.enforce(engine);
             opened = new Instance(network.peer(name), engine, store, data.tables(), links, meters);
         } catch (IOException | RuntimeException e) {
             store.close();

@@ -1,6 +1,9 @@
 package org.crosswalk.tools.cli;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +121,9 @@ final class UserCommand {
 
     @Command(name = "remove", description = "Ends a person's token, and the streams that use it.")
     static final class Remove extends OfPeer {
+        private static final Duration LOOK_EVERY = Duration.ofMillis(50);
+        private static final int MOST_LOOKS = 100;
+
         @Parameters(index = "2", paramLabel = "NAME", description = "The person's name.")
         private String name;
 
@@ -126,20 +132,28 @@ final class UserCommand {
             if (!people().remove(name)) {
                 throw new IllegalArgumentException(peer.name() + " has nobody named " + name);
             }
-            spec.commandLine()
-                    .getOut()
-                    .println("Removed " + name
-                            + (confirm(people())
-                                    ? "."
-                                    : " from this folder. " + peer.name()
-                                            + " does not answer: if it runs from another folder, remove her there."));
-            if (people().wereLent()) {
-                spec.commandLine()
-                        .getOut()
-                        .println("The first bundle of " + peer.name()
-                                + " took its people along. If you have moved or copied it, remove her there too.");
+            PrintWriter out = spec.commandLine().getOut();
+            if (!confirm(people())) {
+                out.println(
+                        "Removed " + name + " from this folder. " + peer.name()
+                                + " does not answer: if it runs from another folder, or is next started from one, remove her there.");
+            } else if (isLoggedSoon()) {
+                out.println("Removed " + name + ".");
+            } else {
+                out.println(
+                        "Removed " + name + ". " + peer.name()
+                                + " has not noted that in its data yet: if it is next started from another folder, remove her there.");
             }
             return 0;
+        }
+
+        private boolean isLoggedSoon() throws IOException {
+            for (int looks = 0;
+                    looks < MOST_LOOKS && !people().unloggedRemovals().isEmpty();
+                    looks++) {
+                sleepUninterruptibly(LOOK_EVERY);
+            }
+            return people().unloggedRemovals().isEmpty();
         }
     }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.People;
 import org.crosswalk.host.process.RunningPeer;
@@ -19,7 +20,6 @@ import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UserCommandTest extends WithClerks {
     @Test
@@ -126,18 +126,28 @@ class UserCommandTest extends WithClerks {
         }
     }
 
-    @Test
-    @ExpectedToFail("a spare does not learn that the peer has gone on without it")
-    void aSpareThatWasMovedAwayBringsNobodyBack() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "another disk"})
+    void aSpareThatWasMovedAwayBringsNobodyBack(String data) throws Exception {
         Clerk ada = clerk("ada", GRADES);
+        Clerk bo = clerk("bo", GRADES);
         registry.stop("north");
         registry.ok("bundle", "north", scratch.resolve("made"));
         Path spare = Files.move(scratch.resolve("made"), scratch.resolve("spare"));
         registry.restart("north", scratch.resolve("north"));
-        new People(Credentials.of(registry.folder, "north")).remove("ada");
+        People people = new People(Credentials.of(registry.folder, "north"));
+        people.remove("ada");
+        await("what the command waits for", () -> people.unloggedRemovals().isEmpty());
+        await(
+                "a second copy",
+                () -> PeerClient.of(registry.folder, registry.network.peer("north"))
+                                .status()
+                                .onOneDisk()
+                        == 0);
         registry.stop("north");
 
-        try (var _ = RunningPeer.start(spare, registry.network, "north", scratch.resolve("north"))) {
+        try (var _ = RunningPeer.start(spare, registry.network, "north", scratch.resolve(data))) {
+            await("his token", () -> bo.query("SELECT 1").startsWith("200"));
             assertThat(ada.get("/v1/status")).startsWith("401");
         }
     }
