@@ -1,12 +1,20 @@
-# A fast clock dates every history (open)
+# A fast clock dated every history
 
 **Found by** going through the limits in the manual.
 
-**Seen.** One campus's clock is a year ahead. Edits that its neighbours make afterwards are listed a year ahead too.
+**How it showed.** One campus's clock was a year ahead. Edits that its neighbours made afterwards were listed a year ahead too.
 
-**Cause.** A change has no time but its stamp's, and a stamp follows all that its origin has heard. A true time would have to be logged and sent beside it.
+**Cause.** A change had no time but its stamp's, and a stamp follows all that its origin has heard.
 
-**Tried**, in 3d236dfc, and taken back. While its stamps were far ahead, a peer noted when it passed them, and dated no change later than that. That needs no new frame, and mended the test.
+**Tried**, in 3d236dfc, and taken back. While its stamps were far ahead, a peer noted when it passed them, and dated no change later than that.
 But a laptop that is offline goes on drawing true stamps in the range that was passed, so its edits were dated before they were made. The notes also went with a lost disk.
 
-**Test.** `TimesInHistoryTest`, expected to fail.
+**Fix.** A note is for one transaction, whose stamp is ahead when it shows, and goes into the peer's log (`Dates`). Alone, that would let a slow clock date everybody's changes too early.
+So a clock counts only if it has agreed with the stamps before, and has not been set back since.
+
+**Cost.** Only while stamps are over a minute ahead: a record for each transaction that shows, and an entry of the log for each turn with one.
+
+**Still open.** The peer whose clock was ahead, and one that joins meanwhile, cannot tell that from a slow clock of their own. Sending each transaction's time of day with it would mend that, and would date a slow origin's edits wrongly instead.
+What arrives during a recovery keeps its stamp's time.
+
+**Test.** `TimesInHistoryTest`. Its `aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly` is expected to fail.

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.editions;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
@@ -7,9 +8,13 @@ import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.HistoryQuery;
@@ -106,6 +111,23 @@ class KeptHistoryTest {
     }
 
     @Test
+    void aLateRegradeBetweenTwoNewKeysIsListedUnderItsAuthor() {
+        Story story = new Story(copy("laptop", "north"), copy("north", "laptop"))
+                .put("north", "exam", "e1", "B")
+                .offline("laptop");
+        Table exam = requireNonNull(story.network().peer("north").tables().get("exam"));
+        BiConsumer<String, String> move = (from, to) -> story.commit(
+                        "north", new Edit.Update(exam, List.of(new Value.Text(from)), Map.of(0, new Value.Text(to))))
+                .settle();
+
+        move.accept("e1", "e2");
+        story.grade("laptop", "e1", "A");
+        move.accept("e2", "e3");
+
+        assertThat(history(story.online("laptop"), "north", "exam")).endsWith("laptop: e3 B to e3 A");
+    }
+
+    @Test
     void aBackupFromBeforeALateEndOfAVisitGetsItsHistoryBack() {
         Story story = new Story(VISITS, copy("north", "south", "north.visit(id: e)"))
                 .put("laptop", "visit", "e1")
@@ -131,7 +153,6 @@ class KeptHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("format 10 had no index of the rows that an edition changed, and no migration makes it")
     void whatAMappingBroughtUnderFormatTenIsFoundByTime() {
         Story story = new Story(visits("north", "south"))
                 .put("north", "exam", "e1", "B")
@@ -145,6 +166,9 @@ class KeptHistoryTest {
             }
         });
         story.host("south").disk().write(withoutIndex);
+        Batch batch = new Batch(story.host("south").disk());
+        batch.setCounter(Format.MEANING_OF_STORE, 10);
+        batch.commit();
 
         assertThat(history(story.start("south"), "south", "exam")).isEqualTo(listed);
     }

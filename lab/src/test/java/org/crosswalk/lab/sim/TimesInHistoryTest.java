@@ -11,28 +11,101 @@ import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimesInHistoryTest {
+    private static final long YEAR_MS = Duration.ofDays(365).toMillis();
+
     private final Network network = Networks.of(
             "CREATE TABLE exam (id INTEGER PRIMARY KEY);",
-            "mapping a: north.exam(id: i) -> south.exam(id: i).",
+            "mapping a: north.exam(id: i) -> south.exam(id: i). mapping b: west.exam(id: i) -> south.exam(id: i).",
             "north",
-            "south");
+            "south",
+            "west");
     private final Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
 
     @Test
-    @ExpectedToFail("a change is dated by its stamp, which follows the fastest clock that its origin has heard of")
     void aNeighboursWrongClockDoesNotDateOwnEdits() {
         cluster.startAll();
         cluster.runUntilQuiet();
         enter("south", 1);
-        cluster.host("north").skewClock(Duration.ofDays(365).toMillis());
+        cluster.host("north").skewClock(YEAR_MS);
         enter("north", 2);
         enter("south", 3);
 
         assertThat(Duration.between(timeAtSouth(1), timeAtSouth(3))).isLessThan(Duration.ofDays(1));
+    }
+
+    @Test
+    void norTheNeighboursOwnAlsoAfterALostDisk() {
+        startAndAgree();
+        cluster.host("north").skewClock(YEAR_MS);
+        enter("north", 2);
+        enter("south", 3);
+        List<Instant> times = timesAtSouth(null, now());
+
+        assertThat(times).hasSize(3).isSorted().doesNotHaveDuplicates();
+        assertThat(timesAtSouth(null, times.getLast())).hasSize(2);
+
+        cluster.host("south").wipe();
+        cluster.host("south").start();
+        cluster.runFor(3 * Cluster.QUIET_MS);
+        enter("north", 4);
+        assertThat(timesAtSouth(null, now())).hasSize(4).containsAll(times);
+    }
+
+    @Test
+    void whatWasEnteredOfflineMeanwhileKeepsItsTime() {
+        startAndAgree();
+        cluster.host("west").setOffline(true);
+        cluster.host("north").skewClock(YEAR_MS);
+        enter("north", 2);
+        Instant before = now();
+        enter("west", 3);
+        Instant after = now();
+        cluster.runFor(Duration.ofMinutes(3).toMillis());
+        cluster.host("west").setOffline(false);
+        cluster.runUntilQuiet();
+
+        assertThat(timeAtSouth(3)).isBetween(before, after);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowClockDatesNoChangeOfOthers(boolean wasAlwaysSlow) {
+        cluster.host("south").skewClock(wasAlwaysSlow ? -YEAR_MS : 0);
+        startAndAgree();
+        cluster.host("south").skewClock(-YEAR_MS);
+        Instant before = now();
+        enter("north", 2);
+
+        assertThat(timeAtSouth(2)).isBetween(before, now());
+    }
+
+    @Test
+    @ExpectedToFail("a clock that is put right looks like one that has fallen behind")
+    void aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly() {
+        cluster.host("south").skewClock(YEAR_MS);
+        cluster.startAll();
+        enter("south", 1);
+        cluster.host("south").skewClock(0);
+        enter("south", 2);
+
+        assertThat(timeAtSouth(2)).isBefore(now());
+    }
+
+    private void startAndAgree() {
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        enter("north", 1);
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(Host.EPOCH_MS + cluster.nowMs());
     }
 
     private void enter(String peer, int id) {
@@ -44,17 +117,15 @@ class TimesInHistoryTest {
     }
 
     private Instant timeAtSouth(int id) {
-        HistoryQuery question = new HistoryQuery(
-                Networks.table(network, "south", "exam"),
-                List.of(new Value.Int(id)),
-                null,
-                Instant.EPOCH,
-                Instant.MAX,
-                null);
+        return timesAtSouth(List.of(new Value.Int(id)), Instant.MAX).getFirst();
+    }
+
+    private List<Instant> timesAtSouth(@Nullable List<Value> key, Instant until) {
+        HistoryQuery question =
+                new HistoryQuery(Networks.table(network, "south", "exam"), key, null, Instant.EPOCH, until, null);
         return Streams.stream(cluster.host("south").engine().history(question).orElseThrow())
                 .flatMap(List::stream)
-                .findFirst()
-                .orElseThrow()
-                .time();
+                .map(HistoryQuery.Entry::time)
+                .toList();
     }
 }

@@ -123,7 +123,16 @@ final class Core {
     }
 
     Traced traced() {
-        return new Traced(plan, rows, new Retrospect(replay), delivery, gate, visibility, holds, () -> !jobs.isEmpty());
+        return new Traced(
+                plan,
+                rows,
+                new Retrospect(replay),
+                delivery,
+                gate,
+                visibility,
+                holds,
+                history.sources.kept().dates,
+                () -> !jobs.isEmpty());
     }
 
     Editor editor() {

@@ -28,7 +28,10 @@ final class KeptHistory {
         this.core = core;
         sources = new HistorySources(core.plan, core.rows, core.visibility, new KeptChanges(core.batch));
         losses = new LossFinder(
-                sources, this::hasReaders, () -> Math.max(core.meta.clock, Tau.clockAt(core.delivery.wallMs()) - 1));
+                sources,
+                this::hasReaders,
+                () -> Math.max(core.meta.clock, Tau.clockAt(core.delivery.wallMs()) - 1),
+                () -> core.delivery.wallMs());
         core.batch.scan(Space.PICTURE.key(), Space.PICTURE.key(), (_, _) -> {
             isBeingUpgraded = true;
             return false;

@@ -115,7 +115,7 @@ public final class Chronicle {
                 return found;
             }
         }
-        return Tau.NEVER;
+        return sources.kept().dates.firstFrom(Tau.max(from, stampAt(Tau.FIRST_NEW_CLOCK, question.since())));
     }
 
     private static Tau stampAt(long era, Instant time) {
@@ -145,7 +145,7 @@ public final class Chronicle {
     }
 
     private boolean isAskedFor(Tau txn) {
-        Instant time = Instant.ofEpochMilli(txn.wallMs());
+        Instant time = sources.kept().dates.of(txn);
         return !time.isBefore(question.since())
                 && time.isBefore(question.until())
                 && (question.user() == null
@@ -161,7 +161,7 @@ public final class Chronicle {
         Table table = sources.plan().rels.get(difference.row().table()).table;
         return new HistoryQuery.Entry(
                 sources.plan().name(change.transaction()),
-                Instant.ofEpochMilli(change.at().wallMs()),
+                sources.kept().dates.of(change.at()),
                 signature(change.at()),
                 new Step.Change(table, difference.row().key(), read(change.before())),
                 new Step.Change(table, difference.row().key(), read(change.after())),

@@ -1,6 +1,7 @@
 package org.crosswalk.core.history;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,7 +12,7 @@ import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
-/** Stores what is {@link Kept}. Nobody could send that again, so it also goes into the peer's own log, a page at a time. */
+/** Stores what is {@link Kept}, and {@link Dates}. Nobody could send that again, so it also goes into the peer's own log, a page at a time. */
 public final class KeptChanges {
     private static final char BY_ROW = 'r';
     private static final char BY_TIME = 't';
@@ -20,6 +21,11 @@ public final class KeptChanges {
     private static final int BYTES_OF_A_PAGE = 64 << 10;
     private static final int ROWS_OF_A_PAGE = 256;
 
+    /** Begins a date in a page. No row has it. */
+    private static final RowName NO_ROW = new RowName(0, List.of());
+
+    public final Dates dates;
+
     private final Batch batch;
     private Tau latest;
     /** All that is unlogged comes after this key. It is null if nothing is. */
@@ -27,6 +33,7 @@ public final class KeptChanges {
 
     public KeptChanges(Batch batch) {
         this.batch = batch;
+        dates = new Dates(batch);
         latest = batch.get(key(LATEST)) instanceof byte[] record ? new Decoder(record).tau() : Tau.NONE;
     }
 
@@ -85,8 +92,24 @@ public final class KeptChanges {
     void add(RowName row, List<Kept> more) {
         put(row, more);
         Encoder out = row.write(new Encoder());
-        batch.put(row.write(key(UNLOGGED).tau(more.getLast().at())), out.list(more, kept -> kept.write(out)));
-        loggedUpTo = loggedUpTo == null ? key(UNLOGGED).tau(more.getLast().at()).toBytes() : loggedUpTo;
+        addUnlogged(more.getLast().at(), row.write(new Encoder()), out.list(more, kept -> kept.write(out)));
+    }
+
+    /** A change shows at this time of day. {@code now} is after all that is stored. */
+    void date(Tau stamp, boolean isOwn, Tau now, long wallMs) {
+        if (dates.needsNote(stamp, isOwn, now, wallMs)) {
+            dates.note(stamp, wallMs);
+            addUnlogged(
+                    now,
+                    NO_ROW.write(new Encoder()).tau(stamp),
+                    NO_ROW.write(new Encoder()).tau(stamp).flag(isOwn).number(wallMs));
+        }
+    }
+
+    private void addUnlogged(Tau now, Encoder name, Encoder record) {
+        batch.put(key(UNLOGGED).tau(now).raw(name.toBytes()), record);
+        byte[] start = key(UNLOGGED).tau(now).toBytes();
+        loggedUpTo = loggedUpTo == null || Arrays.compareUnsigned(start, loggedUpTo) < 0 ? start : loggedUpTo;
     }
 
     /** A catch-up can become a shown change, but never the other way round. So the order of calls does not matter. */
@@ -124,7 +147,12 @@ public final class KeptChanges {
     public void restore(byte[] page) {
         Decoder in = new Decoder(page);
         while (in.hasMore()) {
-            put(RowName.read(in), in.list(() -> Kept.read(in)));
+            RowName row = RowName.read(in);
+            if (row.equals(NO_ROW)) {
+                dates.restore(in.tau(), in.flag(), in.number());
+            } else {
+                put(row, in.list(() -> Kept.read(in)));
+            }
         }
     }
 }

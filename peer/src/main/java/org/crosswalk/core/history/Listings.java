@@ -9,9 +9,14 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /** The histories of some rows as they were listed, to be compared with what a change makes of them. */
 final class Listings {
@@ -41,7 +46,7 @@ final class Listings {
     }
 
     /** Keeps what these sources no longer tell. Those rows catch up at {@code now}, which is after all that they have. */
-    void keepWhatIsLost(HistorySources sources, Tau now) {
+    void keepWhatIsLost(HistorySources sources, Set<Tau> arrived, Tau now) {
         byRow.forEach((row, listing) -> {
             Table table = sources.plan().rels.get(row.table()).table;
             listing.changes.replaceAll((_, change) -> change.fitTo(table));
@@ -51,9 +56,24 @@ final class Listings {
                             && other.fitTo(table).tells(old)))
                     .toList();
             if (!lost.isEmpty()) {
+                listing.cause = authorsInPlaceOf(lost.getLast(), sources, row)
+                        .filter(arrived::contains)
+                        .max(Tau::compareTo)
+                        .orElse(listing.cause);
                 keep(sources.kept(), row, listing, lost, displacing(listing, told, lost), now);
             }
         });
+    }
+
+    /** Who has entered the values that its row has at that place by now, where they differ. They may have been typed under another key. */
+    private static Stream<Tau> authorsInPlaceOf(ListedChange lost, HistorySources sources, RowName row) {
+        Rel rel = sources.plan().rels.get(row.table());
+        return lost.after() instanceof List<Value> listed
+                        && new PastRows(sources, lost.at()).after(lost.at()).image(rel, row.key()) instanceof Image told
+                ? IntStream.range(0, rel.width)
+                        .filter(column -> !told.values()[column].equals(listed.get(column)))
+                        .mapToObj(column -> told.winner(column).age().txn())
+                : Stream.of();
     }
 
     /** The places of the late changes that would stand in the way of lost ones. What is left of those shows in the catch-up. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -24,7 +25,7 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.model.value.Tau;
 
-/** Finds the rows whose past a step may rewrite, and keeps what their histories would lose. A step that only adds to the end costs it one look at each event. */
+/** Finds the rows whose past a step may rewrite, and keeps what their histories would lose. A step that only adds to the end costs it two looks at each event. */
 public final class LossFinder implements StepObserver {
     /** The origin of a catch-up's place. No peer has it, and an edition with the same clock comes later. */
     private static final int CATCH_UPS = Tau.EDITIONS - 1;
@@ -33,6 +34,7 @@ public final class LossFinder implements StepObserver {
     private final Visibility visibility;
     private final BooleanSupplier hasReaders;
     private final LongSupplier clock;
+    private final LongSupplier wallMs;
 
     private Listings listings = new Listings();
     /** No transaction that shows is later. */
@@ -40,6 +42,7 @@ public final class LossFinder implements StepObserver {
 
     // Of this step.
     private List<PendingWrite> uncovered = List.of();
+    private final Set<Tau> newStamps = new TreeSet<>();
     private Set<Long> newSerials = new HashSet<>();
     private Set<Tau> freed = new HashSet<>();
 
@@ -47,16 +50,22 @@ public final class LossFinder implements StepObserver {
     private Set<Tau> freedEchoes = new HashSet<>();
 
     /** The clock gives the time of day, or that of the latest stamp if that is later. */
-    public LossFinder(HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock) {
+    public LossFinder(HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock, LongSupplier wallMs) {
         this.sources = sources;
         this.hasReaders = hasReaders;
         this.clock = clock;
+        this.wallMs = wallMs;
         visibility = sources.visibility();
         latestShown = Tau.stamp(clock.getAsLong(), Tau.EDITIONS);
     }
 
     @Override
     public void beforeUncovering(Row item, LongPredicate isUncovered, RelatedRows related) {
+        for (Event event : item.events) {
+            if (isUncovered.test(event.born)) {
+                newStamps.add(event.tau.txn());
+            }
+        }
         Tau from = Tau.NEVER;
         Tau lastValue = Tau.NONE;
         long serial = 0;
@@ -161,8 +170,17 @@ public final class LossFinder implements StepObserver {
 
     @Override
     public void shown() {
+        Tau now = now();
         if (!listings.isEmpty()) {
-            listings.keepWhatIsLost(sources, now());
+            listings.keepWhatIsLost(sources, newStamps, now);
+        }
+        if (sources.kept().latest().equals(now)) {
+            newStamps.add(now);
+        }
+        // The time of day is not known before the first turn.
+        if (wallMs.getAsLong() > 0 && hasReaders.getAsBoolean()) {
+            newStamps.forEach(stamp ->
+                    sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, wallMs.getAsLong()));
         }
     }
 
@@ -173,6 +191,7 @@ public final class LossFinder implements StepObserver {
         freed = freed.isEmpty() ? freed : new HashSet<>();
         freedEchoes = freedEchoes.isEmpty() ? freedEchoes : new HashSet<>();
         uncovered = List.of();
+        newStamps.clear();
     }
 
     /** For items whose events an earlier edition has read in another way, as with other trust. They are stored as they are in hand. */

@@ -9,7 +9,6 @@ import java.util.function.IntPredicate;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
-import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
 
@@ -27,10 +26,7 @@ final class Inputs {
         if (change.body.is(Claim.MOVED)) {
             rows.occurrences.noteMove(row.rel);
         }
-        if (change.tau.isEdition()) {
-            // Its part is that of the transaction with which it is held, so history would not find it by its time.
-            batch.put(Space.EDITION_ROW.key().tau(change.tau.txn()).raw(row.id.bytes()), Batch.NOTHING);
-        }
+        rows.noteIfOfAnEdition(row, change.tau);
         if (change.kind == Change.COUNT) {
             count(row, change, filing);
             return;

@@ -102,6 +102,13 @@ public final class Rows {
         }
     }
 
+    /** Such an event's part is that of the transaction with which it is held, so history would not find it by its time. */
+    void noteIfOfAnEdition(Row row, Tau event) {
+        if (event.isEdition()) {
+            batch.put(Space.EDITION_ROW.key().tau(event.txn()).raw(row.id.bytes()), Batch.NOTHING);
+        }
+    }
+
     public List<Row> needing(Tau txn) {
         List<Row> all = new ArrayList<>();
         Encoder prefix = Space.NEED.key().tau(txn);
@@ -288,6 +295,7 @@ public final class Rows {
         if (reach(row, Tau.NONE)) {
             changed(row);
         }
+        row.events.forEach(event -> noteIfOfAnEdition(row, event.tau));
         indexes.add(
                 row,
                 List.of(State.EMPTY),

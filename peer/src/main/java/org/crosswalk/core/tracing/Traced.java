@@ -9,6 +9,7 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Holds;
 import org.crosswalk.core.admission.waiting.Gate;
 import org.crosswalk.core.delivery.Delivery;
+import org.crosswalk.core.history.Dates;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -32,6 +33,7 @@ public record Traced(
         Gate gate,
         Visibility visibility,
         Holds holds,
+        Dates dates,
         BooleanSupplier hasJobs) {
     /** The origin may be retired, or have come with an edition that this peer has not needed. */
     Tau stampOf(TransactionId id) {

@@ -1,6 +1,6 @@
 package org.crosswalk.core.tracing;
 
-import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class ValueSources {
                 origin,
                 plan.name(author),
                 author.sortable(),
-                Instant.ofEpochSecond(author.wallMs() / 1000),
+                traced.dates().of(author).truncatedTo(ChronoUnit.SECONDS),
                 derived.map(found -> ways.computeIfAbsent(
                                 new WayKey(found.item.rel, found.route, origin, found.event.feed()), this::way))
                         .orElse(List.of()),

@@ -30,7 +30,7 @@ public record Explanation(
     /**
      * One value that reached a cell.
      *
-     * @param time of its stamp, which is ahead of the time of day if any clock that its origin had heard from was
+     * @param time as history has it
      * @param route the mappings that it came through, from the origin on; empty if it was entered here
      * @param witness the numbers by which the peers on its route know the rows that it was made from
      * @param isUsed whether the witness that was asked about rests on it
