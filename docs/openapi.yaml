@@ -354,6 +354,7 @@ paths:
                   clears_values_of: {$ref: "#/components/schemas/Names"}
                   accepts_null: {const: true}
                   removed: {const: true}
+                  undone: {const: true}
                   passing: {const: true}
                   passes_to: {$ref: "#/components/schemas/Names"}
                   passes_with: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}}

@@ -75,6 +75,7 @@ abstract class ForwardingEngine implements Engine {
                 of.hold() == null ? null : shown(of.hold()),
                 of.loss() == null ? null : shown(of.loss()),
                 of.isRemoved(),
+                of.isUndone(),
                 of.deletes(),
                 of.nulls(),
                 of.recipients(),

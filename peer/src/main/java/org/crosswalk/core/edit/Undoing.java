@@ -295,7 +295,7 @@ public final class Undoing {
                 || (resolved(change.row).equals(key) && (heirs.isEmpty() || shown.row(change.rel, key) == null));
     }
 
-    private static boolean isUndone(Row row, Tau txn) {
+    public static boolean isUndone(Row row, Tau txn) {
         return row.events.stream()
                 .anyMatch(
                         event -> event.kind == State.UNDO && event.body.latest().equals(txn));

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.crosswalk.core.edit.Undoing;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
@@ -40,6 +42,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
     private @Nullable Loss loss;
     private int rows;
     private int removedRows;
+    private final Set<Boolean> areEditsUndone = new HashSet<>();
     private boolean acceptsDelete;
     private boolean acceptsNull;
 
@@ -98,6 +101,9 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
         }
         RowReceipt row = new RowReceipt(traced, sources, txn, item, events);
         rows++;
+        if (events.stream().anyMatch(event -> event.source == State.OWN && event.tau.isOfSameTxn(txn))) {
+            areEditsUndone.add(Undoing.isUndone(item, txn));
+        }
         removedRows += row.isRemoved() ? 1 : 0;
         acceptsDelete |= row.isAcceptedDelete();
         acceptsNull |= row.isAcceptedNull();
@@ -129,6 +135,7 @@ public final class ReceiptSearch implements Search<Optional<Receipt>> {
                         : new PresentReasons(traced).of(Tau.parse(hold.cursor()).txn(), hold),
                 shows ? loss : null,
                 shows && !isOwn && rows > 0 && removedRows == rows,
+                isOwn && areEditsUndone.equals(Set.of(true)),
                 new Receipt.Removals(List.copyOf(originsOfDeleted), acceptsDelete && !isOwn),
                 new Receipt.Removals(List.copyOf(originsOfCleared), acceptsNull && !isOwn),
                 recipients.byName(),

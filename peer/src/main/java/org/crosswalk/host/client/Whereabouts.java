@@ -43,8 +43,12 @@ public final class Whereabouts {
         UNCONCERNED
     }
 
-    /** {@code detail} says what lost or stays, why it is held, who passes it on, or why the peer could not be asked. */
-    public record Place(State state, String detail) {}
+    /** {@code detail} says what lost or stays, why it is held, who passes it on, or why the peer could not be asked. {@code isUndone} is known only at the origin. */
+    public record Place(State state, String detail, boolean isUndone) {
+        public Place(State state, String detail) {
+            this(state, detail, false);
+        }
+    }
 
     /** Either a receipt for each batch of carriers, or the failure to get them. */
     private record Reply(List<JsonNode> receipts, @Nullable IOException failure) {
@@ -175,6 +179,12 @@ public final class Whereabouts {
                         owner.asText(), (peer, place) -> kept.notedIn(place, requireNonNull(replies.get(peer))));
             }
         }
+        places.computeIfPresent(
+                origin,
+                (_, place) -> new Place(
+                        place.state(),
+                        place.detail(),
+                        requireNonNull(replies.get(origin)).receipt().has("undone")));
         return places;
     }
 

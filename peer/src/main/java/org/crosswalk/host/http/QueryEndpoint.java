@@ -14,8 +14,10 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
+import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.rights.SentCells;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,11 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
 
     private final Peer peer;
     private final Keeper keeper;
+    private final @Nullable Rights sentCells;
     private final Workers workers = new Workers("query", 4);
 
-    QueryEndpoint(Peer peer, Keeper keeper) {
+    QueryEndpoint(Network network, Peer peer, Keeper keeper) {
+        sentCells = SentCells.of(network, peer);
         this.peer = peer;
         this.keeper = keeper;
     }
@@ -36,7 +40,8 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
     public CompletableFuture<Reply> answer(Request request) {
         return workers.run(() -> {
             Query query = Query.read(request.body(), peer, request.rights());
-            return SqlTables.retrying(() -> run(query, request.rights()));
+            Rights rights = query.isForEdit() && request.rights() == null ? sentCells : request.rights();
+            return SqlTables.retrying(() -> run(query, rights));
         });
     }
 

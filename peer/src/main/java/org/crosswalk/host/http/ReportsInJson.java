@@ -84,6 +84,7 @@ final class ReportsInJson {
         removals(out, "deletes_rows_of", "accepts_delete", receipt.deletes());
         removals(out, "clears_values_of", "accepts_null", receipt.nulls());
         flag(out, "removed", receipt.isRemoved());
+        flag(out, "undone", receipt.isUndone());
         flag(out, "passing", receipt.isPassing());
         Json.writeStrings(out, "passes_to", List.copyOf(receipt.recipients().keySet()));
         out.writeObjectFieldStart("passes_with");

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loss a value of its own that does not show, or else one that its insert has displaced
  * @param isRemoved other origins have since taken away all the rows that it came to
+ * @param isUndone its origin, which this is, has undone all of it
  * @param deletes of derived rows
  * @param nulls in the place of derived values
  * @param recipients the neighbours that were sent some of it, each with the transactions in which that was
@@ -19,12 +20,13 @@ public record Receipt(
         @Nullable Hold hold,
         @Nullable Loss loss,
         boolean isRemoved,
+        boolean isUndone,
         Removals deletes,
         Removals nulls,
         Map<String, List<String>> recipients,
         boolean isPassing) {
     public Receipt(State state, @Nullable Hold hold) {
-        this(state, hold, null, false, Removals.NONE, Removals.NONE, Map.of(), false);
+        this(state, hold, null, false, false, Removals.NONE, Removals.NONE, Map.of(), false);
     }
 
     /**

@@ -11,6 +11,7 @@ public record Right(boolean writes, Set<Integer> columns, Expression condition) 
     private static final Value TRUE = new Value.Bool(true);
 
     public static final Expression ALWAYS = new Expression.Literal(TRUE);
+    public static final Expression NEVER = new Expression.Literal(new Value.Bool(false));
 
     public boolean isMetBy(Value[] row) {
         return isMet(condition, row);

@@ -38,6 +38,7 @@ final class ArrivedCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Map<String, Place> places =
                 Whereabouts.of(network.informants(), network.running(), network.originOf(transaction), transaction);
+        boolean isUndone = places.values().stream().anyMatch(Place::isUndone);
         boolean namesBystanders = count(places, State.UNREACHABLE_UNCONCERNED) <= MAX_BYSTANDERS;
         List<List<String>> rows = new ArrayList<>(List.of(List.of("registry", "state", "")));
         places.entrySet().stream()
@@ -47,7 +48,7 @@ final class ArrivedCommand implements Callable<Integer> {
                 .sorted(Comparator.comparing(place -> place.getValue().state()))
                 .forEach(place -> rows.add(List.of(
                         place.getKey(),
-                        words(place.getValue().state()),
+                        words(place.getValue().state(), isUndone),
                         place.getValue().detail())));
         PrintWriter out = spec.commandLine().getOut();
         Columns.print(rows, out);
@@ -57,7 +58,7 @@ final class ArrivedCommand implements Callable<Integer> {
         boolean isLoss = count(places, State.HAS_LOST) + count(places, State.COLLIDES) > 0;
         String failure = isLoss ? "A value has lost" : "It has not arrived everywhere, as far as can be told";
         out.println((hasArrived ? "It has arrived" : failure) + ": shown at " + shown + " of " + places.size()
-                + " registries, and not meant for " + others + ".");
+                + " registries, and not meant for " + others + (isUndone ? ". It has been undone since." : "."));
         return hasArrived ? 0 : 1;
     }
 
@@ -65,9 +66,9 @@ final class ArrivedCommand implements Callable<Integer> {
         return places.values().stream().filter(place -> place.state() == state).count();
     }
 
-    private static String words(State state) {
+    private static String words(State state, boolean isUndone) {
         return switch (state) {
-            case SHOWS -> "shows it";
+            case SHOWS -> isUndone ? "has had it" : "shows it";
             case HAS_LOST -> "has it, but a value lost";
             case COLLIDES -> "shows it, but another row's value lost";
             case HOLDS -> "holds it";

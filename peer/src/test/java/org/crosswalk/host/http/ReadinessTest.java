@@ -39,8 +39,9 @@ class ReadinessTest {
         try (RunningPeer recovering = RunningPeer.start(folder, network, "north", scratch.resolve("empty"))) {
             Keeper keeper = (Keeper) field(field(recovering, "shift"), "keeper");
             Request query = request("/v1/query", "{\"sql\": [\"SELECT * FROM student\"]}");
-            assertThatThrownBy(
-                            () -> new QueryEndpoint(north, keeper).answer(query).join())
+            assertThatThrownBy(() -> new QueryEndpoint(network, north, keeper)
+                            .answer(query)
+                            .join())
                     .hasMessageContaining("north is recovering");
             Request export = request("/v1/export?table=student", "");
             assertThatThrownBy(() ->

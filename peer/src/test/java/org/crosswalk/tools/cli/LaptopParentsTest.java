@@ -83,6 +83,36 @@ class LaptopParentsTest {
     }
 
     @Test
+    void itsShellMakesNoEditOfACellThatItIsNotSent() throws IOException {
+        run(
+                0,
+                "laptop",
+                site.net(),
+                "north",
+                "pad",
+                "--api",
+                "127.0.0.1:" + TestNetwork.freePort(),
+                "--may",
+                "write student(town)",
+                "write exam(id, course)",
+                "read unit(id)");
+        site.up();
+        site.settle();
+
+        for (String statement : List.of(
+                "UPDATE student SET town = length(name) - 1",
+                "UPDATE student SET town = 1 WHERE name IS NULL",
+                "BEGIN; UPDATE student SET town = 2; UPDATE student SET town = 1 WHERE name IS NULL; COMMIT",
+                "DELETE FROM exam WHERE student IN (SELECT id FROM student WHERE coalesce(name, '') = '')")) {
+            assertThat(run(1, "sql", site.net(), "pad", statement)).contains("name, which this laptop is not sent");
+        }
+        sql("pad", "BEGIN; UPDATE student SET town = 1 WHERE id = 2; UPDATE student SET town = 3 - town; COMMIT");
+
+        assertThat(site.rows("north", "SELECT * FROM student ORDER BY id"))
+                .isEqualTo("[[1,\"Ada\",2],[2,\"Bo\",2],[3,\"Cy\",1]]");
+    }
+
+    @Test
     void itsRightsOutlastARenameAtTheCampusAndCanOnlyGrow() throws IOException {
         assertThat(run(1, "laptop", site.net(), "north", "pad", "--may", "write exam(mark)"))
                 .contains("exam has no column mark");

@@ -37,6 +37,19 @@ class ReceiptsOfNullsTest extends WithOwnNetwork {
     }
 
     @Test
+    void noRegistryIsSaidToShowWhatHasBeenUndone() {
+        String cleared = registry.commit("north", "UPDATE exam SET grade = NULL");
+
+        registry.ok("undo", cleared, "exam", "id=1");
+        registry.ok("wait");
+        assertThat(registry.ok("arrived", cleared)).contains("shows it").doesNotContain("undone");
+
+        registry.ok("undo", cleared);
+        registry.ok("wait");
+        assertThat(registry.ok("arrived", cleared)).contains("undone since").doesNotContain("shows it");
+    }
+
+    @Test
     void notSoIfItAcceptsTheNullOrHadNoValue() {
         assertThat(registry.ok("arrived", registry.commit("pad", "UPDATE exam SET remark = NULL")))
                 .doesNotContain("keeps");

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.model.network.Right;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.rights.SentCells;
 import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,6 @@ public record UnsentColumns(Plan plan, Table table) {
     }
 
     private boolean isLeftOut(int column) {
-        String self = plan.peerName(plan.self);
-        return plan.network.mappingsOf(self).stream()
-                .filter(mapping -> mapping.target().equals(self))
-                .flatMap(mapping -> mapping.head().stream())
-                .filter(head -> head.table().name().equals(table.name()))
-                .anyMatch(head -> head.terms().stream().noneMatch(term -> term.column() == column));
+        return SentCells.leftOut(plan.network, plan.peerName(plan.self), table).contains(column);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -13,31 +14,46 @@ import org.crosswalk.host.sql.layout.Cells;
 import org.crosswalk.host.sql.syntax.SqlLexer;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.Syntax;
+import org.crosswalk.model.network.Right;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
+import org.crosswalk.model.rights.TableRights;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cells that a person may not read, in a query from which edits are made. Taken for NULL, they would erase what is computed from them.
+ * The cells that a person may not read, or that a laptop is not sent, in a query from which edits are made. Taken for NULL, they would erase what is computed from them.
  * So a test of one in the statement's own WHERE is neither true nor false, its own star gives {@link #MARK} for it, and any other use fails.
  *
  * @param columns the names of those that she may read in only some of her rows
+ * @param unsent of those, the ones that no row has, and so not even a WHERE may test
  */
-public record HiddenCells(Set<String> columns) {
+public record HiddenCells(Set<String> columns, Set<String> unsent) {
     public static final Value MARK = Computation.derived("hidden", new Value[0]);
 
-    static final HiddenCells AS_NULL = new HiddenCells(Set.of());
+    static final HiddenCells AS_NULL = new HiddenCells(Set.of(), Set.of());
 
     static HiddenCells of(Rights rights, SqlParser.QueryContext query) {
-        HiddenCells hidden = new HiddenCells(rights.tables().values().stream()
-                .filter(hers -> Syntax.mentions(query, hers.table().name()) > 0)
-                .flatMap(hers -> hers.readable().stream()
-                        .filter(column -> PermittedRows.mayHide(hers, column))
-                        .map(column -> hers.table().columns().get(column).name()))
-                .collect(Collectors.toSet()));
+        HiddenCells hidden = new HiddenCells(
+                names(rights, query, PermittedRows::mayHide),
+                names(
+                        rights,
+                        query,
+                        (hers, column) -> hers.reading(column).stream()
+                                .map(Right::condition)
+                                .allMatch(Right.NEVER::equals)));
         hidden.refuseJoinsByName(query);
         return hidden;
+    }
+
+    private static Set<String> names(
+            Rights rights, SqlParser.QueryContext query, BiPredicate<TableRights, Integer> test) {
+        return rights.tables().values().stream()
+                .filter(hers -> Syntax.mentions(query, hers.table().name()) > 0)
+                .flatMap(hers -> hers.readable().stream()
+                        .filter(column -> test.test(hers, column))
+                        .map(column -> hers.table().columns().get(column).name()))
+                .collect(Collectors.toSet());
     }
 
     /** USING and NATURAL compare cells without a reference to them. */
@@ -64,7 +80,7 @@ public record HiddenCells(Set<String> columns) {
     }
 
     Term read(SqlParser.ReferenceContext reference, Term cell, Program program) {
-        return mayBeHidden(reference) && filterOf(reference) == null
+        return mayBeHidden(reference) && (filterOf(reference) == null || unsent.contains(lowerCase(reference.column)))
                 ? unlessHidden(Syntax.unquoted(reference.column), cell, program)
                 : cell;
     }
@@ -75,10 +91,12 @@ public record HiddenCells(Set<String> columns) {
                 : column;
     }
 
-    private static Term unlessHidden(String name, Term cell, Program program) {
+    private Term unlessHidden(String name, Term cell, Program program) {
         return program.call("readable " + name, cell.type(), List.of(cell), values -> {
             if (values[0].equals(MARK)) {
-                throw refusal(name);
+                throw unsent.contains(name.toLowerCase(Locale.ROOT))
+                        ? new ForbiddenException("read " + name + ", which this laptop is not sent")
+                        : refusal(name);
             }
             return values[0];
         });
