@@ -5,6 +5,6 @@
 **Cause.** The log does not say which of its stamps were drawn before an edition was taken.
 
 **Fix.** Each neighbour's hello names the last edition with which it has met the peer. Later ones start after the whole log (`MissedEditions`).
-If a neighbour has lost its disk too or is not heard, or the recovery is begun a second time, nobody knows that, and the stamps decide.
+A neighbour that has lost its disk too, or is not heard, is taken to have had the editions whose mappings concern it. If that is the new target, or the recovery is begun a second time, nobody knows that, and the stamps decide.
 
-**Test.** `AddedByAnEditionTest.norIfItLosesItsDiskBeforeItHasTheEdition`.
+**Test.** `AddedByAnEditionTest.norIfItLosesItsDiskBeforeItHasTheEdition` and `norIfANeighbourLosesItsDiskToo`. `norIfItsRecoveryIsInterrupted` is expected to fail.

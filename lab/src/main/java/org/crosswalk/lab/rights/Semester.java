@@ -9,8 +9,10 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -60,6 +62,9 @@ final class Semester implements Observer {
     private final SetMultimap<String, String> sent = HashMultimap.create();
 
     private final SetMultimap<String, String> selected = HashMultimap.create();
+    /** North's tables when they last had each row. */
+    private final Map<Sheets.Name, Sheets> lastWith = new HashMap<>();
+
     private boolean hasHeld;
 
     Semester(long seed) {
@@ -184,7 +189,8 @@ final class Semester implements Observer {
                             author,
                             before,
                             faculty.sheets("north"),
-                            wasRefused || edits.stream().anyMatch(Typist::freesAKey));
+                            wasRefused || edits.stream().anyMatch(Typist::freesAKey),
+                            edits.getFirst() instanceof Edit.Undo);
                 }
                 return;
             }
@@ -215,12 +221,19 @@ final class Semester implements Observer {
     }
 
     /** A row that goes, and does not only get another key, must have no value that its author may not write. A laptop needs only the key for that. */
-    private void judgeChanges(Holder author, Sheets before, Sheets after, boolean mayReuseAKey) {
+    private void judgeChanges(Holder author, Sheets before, Sheets after, boolean mayReuseAKey, boolean isUndo) {
         boolean hasNewKey = !before.rows().keySet().containsAll(after.rows().keySet());
         for (Sheets.Name row : Sets.union(before.rows().keySet(), after.rows().keySet())) {
             List<Sheets> having = Stream.of(before, after)
                     .filter(sheets -> sheets.rows().containsKey(row))
                     .toList();
+            // Others may have edited it offline after its delete, of which the laptop is sent nothing.
+            if (isUndo
+                    && author.isLaptop()
+                    && !before.rows().containsKey(row)
+                    && author.mayWrite(lastWith.getOrDefault(row, after), row, List.of())) {
+                continue;
+            }
             boolean isDeleted = author.isPerson() && !hasNewKey && !after.rows().containsKey(row);
             List<String> changed = Sheets.columnsOf(row.table()).stream()
                     .filter(column -> having.size() == 2
@@ -243,6 +256,8 @@ final class Semester implements Observer {
     }
 
     private void judge() {
+        Sheets now = faculty.sheets("north");
+        now.rows().keySet().forEach(row -> lastWith.put(row, now));
         List<String> refused = refused();
         // A refusal also leaves the list while later edits replace it.
         everRefused.addAll(refused);

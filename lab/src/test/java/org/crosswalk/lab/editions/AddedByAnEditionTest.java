@@ -99,7 +99,6 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail("a neighbour that recovers too cannot say with which edition it had met this peer")
     void norIfANeighbourLosesItsDiskToo() {
         String northEast = copy("north", "east");
         Story story = new Story(NORTH_SOUTH, northEast);
@@ -109,6 +108,19 @@ class AddedByAnEditionTest {
         story.host("east").wipe();
 
         story.apply(NORTH_SOUTH, northEast, NORTH_WEST);
+
+        assertThat(story.heardBy("west").indexOf("PAST")).isNegative();
+    }
+
+    @Test
+    @ExpectedToFail("the target has met it with the edition, and does not say that this was during a recovery")
+    void norIfItsRecoveryIsInterrupted() {
+        Story story = new Story(NORTH_SOUTH);
+        story.host("north").skewClock(HOUR_MS);
+        story.put("north", "exam", "e1", "PAST").grade("north", "e1", "NOW").offline("south");
+        story.host("north").wipe();
+        story.apply(NORTH_SOUTH, NORTH_WEST).host("north").kill();
+        story.start("north").online("south");
 
         assertThat(story.heardBy("west").indexOf("PAST")).isNegative();
     }

@@ -8,7 +8,6 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That a row has once met a laptop's rights does not let a laptop change it. */
 class RowsThatHaveLeftTest {
@@ -154,10 +153,22 @@ class RowsThatHaveLeftTest {
         net.edit("pad", "put exam 3 ada L1 F");
         net.edit("north", "set student ada faculty Art");
         assertThat(net.rows("pad", "student")).contains("ada Law");
-        for (String edit :
-                List.of("set student ada faculty Law", "set exam 1 grade A", "delete exam 1", "put exam 4 ada L1 A")) {
+        for (String edit : List.of(
+                "set student ada faculty Law",
+                "set exam 1 grade A",
+                "set exam 3 grade A",
+                "delete exam 1",
+                "put exam 4 ada L1 A")) {
             assertThat(net.submit("pad", edit)).as(edit).isInstanceOf(Outcome.Refused.class);
         }
+    }
+
+    @Test
+    void norThatExamWithAlteredFiles() {
+        LimitedLaptop net = new LimitedLaptop(1, false, LAW);
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.edit("north", "set student ada faculty Art");
+
         assertThatItIsRefused(net, "set exam 3 grade A");
     }
 
@@ -176,7 +187,6 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
-    @ExpectedToFail("no index finds a row by the birth of one that has moved into it")
     void norAPersonByUndoingWhatALaptopHasMovedIntoAnotherRow() {
         LimitedLaptop net = new LimitedLaptop(file -> file.replaceAll("mapping north_.*", ""), 1, true, LAW);
         String right = "write exam(grade) where id = '4'";
@@ -195,6 +205,19 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
+    void norByClearingARowThatALaptopHasMovedItsOwnAwayFrom() {
+        LimitedLaptop net = new LimitedLaptop(file -> file.replaceAll("mapping north_.*", ""), 1, true, LAW);
+        net.edit("pad", "put exam 3 ada L1 C");
+        net.edit("south", "put student ada Law Ada", "put exam 3 ada L1 B");
+        net.edit("pad", "set exam 3 id 4");
+
+        assertThat(net.submitWith("write exam(grade) where id = '3'", "set exam 3 grade NULL"))
+                .isInstanceOf(Outcome.Committed.class);
+
+        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 -, 4 ada L1 B");
+    }
+
+    @Test
     void theNextRowUnderItsKeyIsWithinTheRightsAgain() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
         net.edit("pad", "put exam 3 ada L1", "put exam 4 ada L1");
@@ -209,13 +232,21 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
-    @ExpectedToFail("it is told only of a row's own conditions, and not of its parent's")
     void itIsToldThatItsOwnExamHasPassedToAnotherFacultysStudent() {
         LimitedLaptop net = new LimitedLaptop(1, true, LAW);
         net.edit("pad", "put exam 3 ada L1");
         net.edit("north", "set exam 3 student cy");
 
-        assertThat(net.submit("pad", "set exam 3 grade A")).isInstanceOf(Outcome.Refused.class);
+        assertThatItIsForbidden(net, "set exam 3 grade A");
+
+        net.edit("south", "put student bo Law Bo", "set exam 3 student bo");
+        net.edit("pad", "set exam 3 grade B");
+        net.edit("south", "set student bo id dee");
+        net.edit("pad", "set exam 3 grade C");
+        assertThat(net.rows("south", "exam")).endsWith("3 dee L1 C");
+
+        net.edit("north", "set exam 3 student cy");
+        assertThatItIsForbidden(net, "set exam 3 grade A");
     }
 
     private static void assertThatItIsForbidden(LimitedLaptop net, String edit) {

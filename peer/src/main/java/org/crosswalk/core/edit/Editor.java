@@ -154,7 +154,7 @@ public final class Editor implements VisibleRows {
     }
 
     private Supplier<Stream<RowEffect>> effectsOfUndo(List<Change> changes, World world) {
-        UndoEffects undone = new UndoEffects(plan, world, permission.rights() == null ? List.of() : changes);
+        UndoEffects undone = new UndoEffects(plan, rows, world, permission.rights() == null ? List.of() : changes);
         return () -> undone.turns().stream()
                 .flatMap(turn -> turn.effects(changes.getFirst().body.latest()));
     }

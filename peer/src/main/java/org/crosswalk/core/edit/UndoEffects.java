@@ -1,10 +1,14 @@
 package org.crosswalk.core.edit;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +16,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -21,6 +27,9 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Key;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +66,17 @@ public final class UndoEffects {
     private record Undone(Rel rel, int edit) {}
 
     private final Plan plan;
+    private final Rows items;
     private final World world;
     private final Map<Undone, Set<List<Value>>> keys = new LinkedHashMap<>();
     private final Map<Undone, Map<List<Value>, Image>> before = new LinkedHashMap<>();
     private final Set<Undone> reachNoRow = new LinkedHashSet<>();
 
-    public UndoEffects(Plan plan, World world, List<Change> changes) {
+    /** By a transaction that has ended a row: the items that it has given a moved row, by that row's birth. */
+    private final Map<Tau, SetMultimap<Tau, Key>> moves = new HashMap<>();
+
+    public UndoEffects(Plan plan, Rows items, World world, List<Change> changes) {
+        this.items = items;
         this.plan = plan;
         this.world = world;
         Tables tables = new Tables(plan, world);
@@ -72,7 +86,9 @@ public final class UndoEffects {
                     : change.rel.isBindings() ? plan.owners : List.of(change.rel)) {
                 Undone edit = new Undone(rel, change.edit);
                 Set<List<Value>> reached = keys.computeIfAbsent(edit, _ -> new LinkedHashSet<>());
-                reached.add(change.row);
+                Traverser.<List<Value>>forGraph(key -> nextKeys(rel, key, change.body.latest()))
+                        .breadthFirst(change.row)
+                        .forEach(reached::add);
                 addLaterKeys(tables, rel, change.row, reached);
                 if (change.rel.isBindings() || !tables.orphans(rel, change.row).isEmpty()) {
                     reachNoRow.add(edit);
@@ -94,6 +110,36 @@ public final class UndoEffects {
                 }
             }
         }
+    }
+
+    /**
+     * Where a row that was there at some time has gone from this key. It may have become one with an older row, and is then not listed under
+     * its own birth. An undo still gets there, by way of the peer that has moved it.
+     */
+    private List<List<Value>> nextKeys(Rel rel, List<Value> key, Tau since) {
+        return world.state(rel, key).lives(rel).stream()
+                .filter(life ->
+                        items.hasMoves(rel) && !life.isLive() && life.left().isAfter(since))
+                .flatMap(ghost -> ghost.births().stream()
+                        .filter(birth -> birth.isBefore(since))
+                        .flatMap(birth -> moves.computeIfAbsent(ghost.left(), this::movesOf).get(birth).stream()))
+                .map(items::get)
+                .filter(item -> item.rel.index == rel.index)
+                .map(item -> item.key)
+                .toList();
+    }
+
+    private SetMultimap<Tau, Key> movesOf(Tau txn) {
+        SetMultimap<Tau, Key> byBirth = LinkedHashMultimap.create();
+        Part.allOf(items.batch, txn).stream().flatMap(Part::items).forEach(id -> {
+            Row item = items.get(id);
+            items.reach(item, txn);
+            item.events.stream()
+                    .filter(event ->
+                            event.tau.isOfSameTxn(txn) && event.kind == State.START && event.body.is(Claim.MOVED))
+                    .forEach(event -> byBirth.put(event.body.birth(), id));
+        });
+        return byBirth;
     }
 
     /** Each key that the corrections of its key columns may give it. */

@@ -103,13 +103,16 @@ final class LaptopRights {
         return allowsEdit(before, cells, past);
     }
 
-    /** At the laptop: whether a change edits a row, or names a parent, that it has been told is gone. Such a row still shows while its end is held. */
+    /** At the laptop: whether it has been told that a change's row, or a parent of that, is gone. Such a row still shows while its end is held. */
     boolean usesRowThatHasLeft(Change change, Past past, Tables shown) {
         Rel rel = change.rel;
         if (rel.isBindings()) {
             return false;
         }
         Map<Integer, Value> cells = written(change, past);
+        if (change.kind == State.EDIT && shown.row(rel, change.row) instanceof Image row) {
+            IntStream.range(0, rel.width).forEach(c -> cells.putIfAbsent(c, row.values()[c]));
+        }
         return (change.kind != State.START && hasLeft(rel, rel.table.key(), change.row, past, shown))
                 || limit(rel).references().stream()
                         .filter(reference ->
@@ -185,7 +188,9 @@ final class LaptopRights {
         return mayWithdraw(change, key, past)
                 && (cells.isEmpty()
                         || isKnownPlaceholder(change, key, cells, past)
-                        || (mayWrite(change, key, cells, past) && mayFollowAHiddenRow(change, key, cells, past)));
+                        || (mayWrite(change, key, cells, past)
+                                && mayFollowAHiddenRow(change, key, cells, past)
+                                && mayBringBack(change, key, past)));
     }
 
     private boolean mayWrite(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
@@ -223,6 +228,22 @@ final class LaptopRights {
                         result.values(),
                         cells.keySet().stream().collect(Collectors.toMap(c -> c, c -> result.values()[c])),
                         past);
+    }
+
+    /** A new key brings back the laptop's row that the campus has deleted, whatever row has its old key by now. */
+    private boolean mayBringBack(Change change, List<Value> key, Past past) {
+        Rel rel = change.rel;
+        Tau birth = change.body.birth();
+        return change.kind != State.START
+                || past.formerKeys(change).stream()
+                        .filter(former -> past.last().ghosts(rel, former).stream()
+                                .anyMatch(ghost -> ghost.life().isHidden()
+                                        && ghost.life().births().has(birth)))
+                        .allMatch(former -> {
+                            Function<Past, Stream<Image>> versions = then -> versionsOf(birth, rel, former, then);
+                            return versions.apply(past).findAny().isEmpty()
+                                    || wasEver(versions, past, row -> writes(row, keyCells(rel, key), past));
+                        });
     }
 
     /** An insert becomes one with whatever row has its key. It also takes the children of one whose delete is held for them. */
@@ -307,8 +328,12 @@ final class LaptopRights {
 
     /** The rows under its key, from the last that had its birth backwards. */
     private Stream<Image> namedBy(Change change, Past past) {
-        return past.versions(change.rel, change.rel.table.key(), plan.open(change.row))
-                .dropWhile(row -> !births(row).contains(change.body.birth()));
+        return versionsOf(change.body.birth(), change.rel, plan.open(change.row), past);
+    }
+
+    private static Stream<Image> versionsOf(Tau birth, Rel rel, List<Value> key, Past past) {
+        return past.versions(rel, rel.table.key(), key)
+                .dropWhile(row -> !births(row).contains(birth));
     }
 
     private boolean isFreeOfOtherRows(Rel rel) {

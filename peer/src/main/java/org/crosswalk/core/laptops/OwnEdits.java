@@ -31,7 +31,7 @@ public final class OwnEdits {
         // What the campus has refused has changed nothing there, so it can always be undone.
         boolean isFree = rights == null
                 || changes.stream().anyMatch(change -> change.kind == State.UNDO && refusals.has(change.body.latest()));
-        undone = new UndoEffects(plan, rows.present(), isFree ? List.of() : changes);
+        undone = new UndoEffects(plan, rows, rows.present(), isFree ? List.of() : changes);
     }
 
     /** Before it is applied. Null if nothing speaks against it. */

@@ -134,14 +134,18 @@ final class Past {
     List<Image> lastUnderEachKey(Change change) {
         Rel rel = change.rel;
         Tables last = last();
-        List<List<Value>> others = change.body.is(Claim.MOVED)
-                ? new Moment(end.previous()).find(rel.byBirth, List.of(Rel.entryOfBirth(change.body.birth())))
-                : List.of();
-        return Stream.concat(Stream.of(plan.open(change.row)), others.stream())
+        return Stream.concat(Stream.of(plan.open(change.row)), formerKeys(change).stream())
                 .flatMap(key -> Stream.concat(
                         Stream.ofNullable(last.row(rel, key)),
                         last.ghosts(rel, key).stream().map(ghost -> last.ghost(rel, ghost))))
                 .toList();
+    }
+
+    /** Of a row that a change moves: those under which it has been edited. */
+    List<List<Value>> formerKeys(Change change) {
+        return change.body.is(Claim.MOVED)
+                ? new Moment(end.previous()).find(change.rel.byBirth, List.of(Rel.entryOfBirth(change.body.birth())))
+                : List.of();
     }
 
     /** Those that had them last. */

@@ -149,10 +149,13 @@ final class Merge {
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
+    /** A NULL under a key that the row has left is for the row that neighbours still have there, if there is one. */
     private static boolean isCleared(int column, Tau typed, List<Image.Piece> parts) {
         return parts.size() > 1
                 && parts.stream()
-                        .flatMap(part -> part.life().clearings.stream())
+                        .flatMap(part -> part.life().clearings.stream()
+                                .filter(clearing -> !part.life().isHidden
+                                        || clearing.stamp().isAtMost(part.life().left)))
                         .anyMatch(clearing -> clearing.column() == column && typed.isAtMost(clearing.until()));
     }
 
