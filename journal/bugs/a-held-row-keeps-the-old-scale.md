@@ -6,8 +6,8 @@
 
 **Cause.** The new text's claim carries the held regrade, so readers fall back on the old text's.
 
-**Fix.** If a held change of an edition gives the same edit another value, readers see the cell empty (`OldScales`). Computing the former value anew would send the past, which a new text must not.
+**Fix.** If a held change of an edition gives the same edit another value, the receiver converts the value that shows, where the old text had copied it (`OldScales`). A first cure emptied the cell, against promise 2: the old values stay.
 
-**Still open** if the new scale leaves the held value itself as it is. The receiver then hears of no change.
+**Still open** if the old text had a formula too, which the receiver cannot undo: the cell is empty. The source would have to say its whole past again under the new text, since it does not know what is held. Also open if the new scale leaves the held value itself as it is: the receiver then hears of no change.
 
-**Test.** `NewScaleTest.aRowWhoseRegradeIsHeldShowsNoMarkOfTheOldScale`. `alsoInARowWhoseRegradeIsHeld` is expected to fail.
+**Test.** `NewScaleTest`, in which `andKeepsTheGradeToo` and `alsoInARowWhoseRegradeIsHeld` are expected to fail.

@@ -29,7 +29,7 @@ class NewScaleTest {
     }
 
     @Test
-    void aRowWhoseRegradeIsHeldShowsNoMarkOfTheOldScale() {
+    void aRowWhoseRegradeIsHeldKeepsItsGradeOnTheNewScale() {
         Story story =
                 new Story(copy("north", "west")).put("north", "exam", "e1", "A").put("north", "exam", "e2", "A");
         story.commit("north", story.upsert("north", "exam", "e1", "B"), story.upsert("north", "exam", "e3", "BAD"))
@@ -37,8 +37,8 @@ class NewScaleTest {
 
         story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"));
 
-        assertThat(story.exams("west")).isEqualTo("e1 NULL, e2 A*");
-        assertThat(story.loseDisk("west").exams("west")).isEqualTo("e1 NULL, e2 A*");
+        assertThat(story.exams("west")).isEqualTo("e1 A*, e2 A*");
+        assertThat(story.loseDisk("west").exams("west")).isEqualTo("e1 A*, e2 A*");
         assertThat(story.grade("north", "e3", "C").exams("west")).isEqualTo("e1 B*, e2 A*, e3 C*");
     }
 
@@ -51,6 +51,39 @@ class NewScaleTest {
         story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"));
 
         assertThat(story.exams("west")).isIn("e1 A*", "e1 NULL");
+    }
+
+    @Test
+    void aSecondScaleLeavesNoMarkOfTheFirst() {
+        assertThat(heldUnderASecondScale()).isIn("e1 A+", "e1 NULL");
+    }
+
+    @Test
+    @ExpectedToFail("the receiver cannot undo the first formula, and the source sends no former value")
+    void andKeepsTheGradeToo() {
+        assertThat(heldUnderASecondScale()).isEqualTo("e1 A+");
+    }
+
+    private static String heldUnderASecondScale() {
+        Story story = new Story(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '*' END"))
+                .put("north", "exam", "e1", "A");
+        story.commit("north", story.upsert("north", "exam", "e1", "B"), story.upsert("north", "exam", "e3", "BAD"))
+                .settle();
+        return story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || '+' END"))
+                .exams("west");
+    }
+
+    @Test
+    void anOldGradeThatBreaksARuleOnTheNewScaleIsHeldToo() {
+        Story story = new Story(copy("north", "west")).put("north", "exam", "e1", "BA");
+        story.commit("north", story.upsert("north", "exam", "e1", "B"), story.upsert("north", "exam", "e3", "BAD"))
+                .settle();
+
+        story.apply(STARRED.formatted("CASE WHEN g = 'BAD' THEN g ELSE g || 'D' END"));
+
+        assertThat(story.exams("west")).isEmpty();
+        assertThat(story.status("west").held()).isEqualTo(2);
+        assertThat(story.grade("north", "e3", "C").exams("west")).isEqualTo("e1 BD, e3 CD");
     }
 
     private static Edit[] sheet(Story story, int exams, String name) {

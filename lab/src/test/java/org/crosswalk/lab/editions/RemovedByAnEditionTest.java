@@ -255,4 +255,17 @@ class RemovedByAnEditionTest {
 
         assertThat(story.dependentExams("south", "north_south").rows()).isEqualTo(1);
     }
+
+    @Test
+    void aHeldRegradeLeavesTheOldGradeWhenItsMappingIsBack() {
+        String out = copy("north", "west");
+        Story story = new Story(out)
+                .put("north", "exam", "e1", "A")
+                .grade("north", "e1", "B")
+                .grade("north", "e1", "BAD");
+
+        assertThat(story.apply().apply(out).exams("west")).isEqualTo("e1 B");
+        assertThat(story.loseDisk("west").exams("west")).isEqualTo("e1 B");
+        assertThat(story.grade("north", "e1", "C").exams("west")).isEqualTo("e1 C");
+    }
 }

@@ -1,20 +1,66 @@
 package org.crosswalk.core.admission;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.ValueException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An edition computes only a cell's present value anew. If that is held, the one before it is of the old scale, and would be misread among
- * the others. So readers see none.
+ * the others. So it is converted here, if the old text copied it as it was entered. Else readers see none.
  */
 final class OldScales {
+    private record Input(String table, int column, Type type) {}
+
+    /** A head's term with all its variables in the first slot, and the columns that they come from. */
+    private record Scale(Expression formula, List<Input> inputs) {
+        static Stream<Scale> allOf(Mapping mapping, String peer, Table table, int column) {
+            return mapping.head().stream()
+                    .filter(atom ->
+                            mapping.target().equals(peer) && atom.table().name().equals(table.name()))
+                    .flatMap(atom -> atom.terms().stream())
+                    .filter(term -> term.column() == column)
+                    .map(term -> new Scale(
+                            term.value().moved(_ -> 0),
+                            inputs(mapping, term.value().slots())));
+        }
+
+        private static List<Input> inputs(Mapping mapping, List<Integer> slots) {
+            return mapping.body().stream()
+                    .flatMap(atom -> atom.terms().stream()
+                            .filter(term ->
+                                    term.value() instanceof Expression.Variable(int slot) && slots.contains(slot))
+                            .map(term -> new Input(
+                                    atom.table().name(),
+                                    term.column(),
+                                    atom.table().columns().get(term.column()).type())))
+                    .toList();
+        }
+    }
+
     private OldScales() {}
 
     static boolean mayRescale(Event event) {
@@ -22,25 +68,89 @@ final class OldScales {
     }
 
     /** What shows in place of a held event, which is mostly nothing. */
-    static @Nullable Event inPlaceOf(Row row, Event held) {
-        if (!mayRescale(held)
-                || row.rel.isBindings()
-                || !row.rel.hasRows
-                || !(row.stateAt(held.tau.previous()).statementOf(held.source) instanceof Statement old)) {
+    static @Nullable Event inPlaceOf(Plan plan, Row row, State shown, Event held, Predicate<Event> shows) {
+        if (!mayRescale(held) || row.rel.isBindings() || !row.rel.hasRows) {
             return null;
         }
+        Claim old = row.stateAt(held.tau.previous()).statementOf(held.source) instanceof Statement said
+                ? said.claim()
+                : Claim.NOTHING;
         Cell[] cleared = new Cell[held.body.cells().length];
         for (int c = 0; c < cleared.length; c++) {
             if (!row.rel.isReference[c]
                     && held.body.cell(c) instanceof Cell now
-                    && old.claim().cell(c) instanceof Cell before
+                    && old.cell(c) instanceof Cell before
                     && now.author().equals(before.author())
                     && !now.value().equals(row.rel.table.columns().get(c).type().fitOrKeep(before.value()))) {
-                cleared[c] = Cell.GONE;
+                cleared[c] = shown.statementOf(held.source) instanceof Statement seen
+                                && seen.claim().cell(c) instanceof Cell cell
+                                && firstScale(plan, row.rel, c) instanceof Expression scale
+                        ? converted(cell, scale, row.rel.table.columns().get(c).type())
+                        : Cell.GONE;
+            } else if (held.body.cell(c) != null && old.cell(c) == null) {
+                cleared[c] = beforeABreak(plan, row, held, c, shows);
             }
         }
         return Arrays.stream(cleared).allMatch(Objects::isNull)
                 ? null
                 : held.saying(Claim.patch(held.body.birth(), 0, cleared));
+    }
+
+    /** The formula of one value, if just one text has ever changed what this column is given, and the text before it copied that value. */
+    private static @Nullable Expression firstScale(Plan plan, Rel rel, int column) {
+        List<Scale> changed = changedScales(plan, rel, column);
+        return changed.size() == 2
+                        && changed.getFirst().formula instanceof Expression.Variable
+                        && changed.getFirst().inputs.equals(changed.getLast().inputs)
+                        && changed.getFirst().inputs.size() == 1
+                        && rel.table
+                                .columns()
+                                .get(column)
+                                .type()
+                                .storesLike(changed.getFirst().inputs.getFirst().type())
+                ? changed.getLast().formula
+                : null;
+    }
+
+    /** Those of the mappings that have given this column more than one, oldest first. */
+    private static List<Scale> changedScales(Plan plan, Rel rel, int column) {
+        Map<Integer, Set<Scale>> byMapping = new TreeMap<>();
+        plan.atlas.numbers.versionsOf(plan.self).stream()
+                .filter(text -> text.fate() != Fate.DROPPED)
+                .sorted(Comparator.comparing(Version::from))
+                .forEach(text -> Scale.allOf(text.mapping(), plan.peerName(plan.self), rel.table, column)
+                        .forEach(byMapping.computeIfAbsent(text.number(), _ -> new LinkedHashSet<>())::add));
+        return byMapping.values().stream()
+                .filter(all -> all.size() > 1)
+                .flatMap(Set::stream)
+                .toList();
+    }
+
+    private static Cell converted(Cell cell, Expression scale, Type type) {
+        try {
+            Value value = type.fit(scale.evaluate(new Value[] {cell.value()}));
+            return cell.value().isReal() && value.isReal() && cell.next() == null
+                    ? cell.with(value, cell.kind())
+                    : Cell.GONE;
+        } catch (ValueException _) {
+            return Cell.GONE;
+        }
+    }
+
+    /** A mapping that is put back starts its rows without their held cells. This is what readers had seen there, if it can still stand. */
+    private static @Nullable Cell beforeABreak(Plan plan, Row row, Event held, int column, Predicate<Event> shows) {
+        if (row.rel.isReference[column] || row.rel.table.uniques().stream().anyMatch(rule -> rule.contains(column))) {
+            return null;
+        }
+        return row.events.stream()
+                .filter(event -> event.source == held.source
+                        && event.tau.isBefore(held.tau)
+                        && event.body.birth().equals(held.body.birth())
+                        && (event.kind == State.START || event.kind == State.CHANGE)
+                        && shows.test(event))
+                .flatMap(event -> Stream.ofNullable(event.body.cell(column)))
+                .reduce((_, later) -> later)
+                .filter(_ -> changedScales(plan, row.rel, column).isEmpty())
+                .orElse(null);
     }
 }

@@ -299,7 +299,8 @@ public final class Visibility implements Rows.Hiding, World {
                 Event shown = new HeldValuesInEchoes(this).asShown(moved().asShown(row, event));
                 visitor.accept(state, shown);
                 state = shown.appliedTo(state, row.rel);
-            } else if (hasHadItsTurn(event) && OldScales.inPlaceOf(row, event) instanceof Event clearing) {
+            } else if (hasHadItsTurn(event)
+                    && OldScales.inPlaceOf(plan, row, state, event, this::shows) instanceof Event clearing) {
                 visitor.accept(state, clearing);
                 state = clearing.appliedTo(state, row.rel);
             }
