@@ -22,7 +22,7 @@ class JudgesTest {
                 "serial --seed 4000 --seeds 6 --edits 60",
                 "serial --seeds 6 --edits 50 --changes 4",
                 "serial --seeds 4 --edits 50 --changes 4 --kinds ADD,ALTER,RENAME,COLUMN,PEER,LAPTOP --as-if-always",
-                "serial --only 134,138,191,248 --edits 60 --changes 3 --then RESTART,UPGRADE,LOST_DISK"
+                "serial --only 134,138,191,248,355 --edits 60 --changes 3 --then RESTART,UPGRADE,LOST_DISK"
             })
     void findsNothing(String arguments) {
         assertThat(lab(arguments.split(" "))).isZero();

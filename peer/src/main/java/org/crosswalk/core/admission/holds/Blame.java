@@ -116,12 +116,17 @@ final class Blame {
                 for (Event event : item.events) {
                     boolean counts = item.rel.isBindings()
                             ? event.feed() != 1
-                            : image == null ? ends(event) : gives(event, image, columns);
+                            : image == null ? ends(event) : gives(event, image, columns) && !hasEnded(item, event);
                     found = counts ? worse(found, writer(item, event, image != null, false)) : found;
                 }
             } while (!visibility.isRemote(found) && rows.reach(item, item.baseTau));
         }
         return found.isSome() || image == null ? found : anyWriter(row, columns);
+    }
+
+    /** A gathered claim that readers no longer see is at no fault. */
+    private boolean hasEnded(Row item, Event event) {
+        return event.counted && visibility.state(item).statementOf(event.source) == null;
     }
 
     private Tau anyWriter(Row row, int[] columns) {
