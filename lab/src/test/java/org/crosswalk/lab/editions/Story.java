@@ -143,7 +143,10 @@ final class Story implements Observer {
         Map<String, String> staying =
                 Maps.filterKeys(files, file -> retired.stream().noneMatch(peer -> file.startsWith("peers/" + peer)));
         network = NetworkReader.read(staying).after(network, stamp, keepsRows);
-        if (network.peers().size() > cluster.hosts().size()) {
+        if (!cluster.hosts().stream()
+                .map(Host::name)
+                .toList()
+                .containsAll(network.peers().keySet())) {
             cluster.extend(network);
         }
         cluster.connect(network);

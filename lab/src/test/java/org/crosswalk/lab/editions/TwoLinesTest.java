@@ -42,4 +42,30 @@ class TwoLinesTest {
         assertThat(story.exams("south")).isEqualTo("e1 A, e2 B");
         assertThat(story.status("north").ahead()).isEmpty();
     }
+
+    @Test
+    void twoLaptopsWithOneNumberAreNoticedAcrossACampusOnNeitherLine() {
+        String chain = String.join(
+                "\n", copy("north", "west"), copy("west", "north"), copy("west", "south"), copy("south", "west"));
+        Story story = new Story(chain).without("west").without("east").without("laptop");
+        Network copy = story.network();
+        story.without("south")
+                .addLaptop("ada")
+                .apply(chain, copy("ada", "north"))
+                .put("ada", "exam", "e1", "A")
+                .offline("south")
+                .put("ada", "exam", "e2", "B");
+
+        story.retire("ada")
+                .without("north")
+                .inOldFolder(copy)
+                .addLaptop("bob")
+                .apply(chain, copy("bob", "south"))
+                .catchUp("south")
+                .online("south");
+
+        assertThat(story.exams("west")).isEqualTo("e1 A, e2 B");
+        assertThat(story.exams("south")).isEqualTo("e1 A");
+        assertThat(story.status("south").ahead()).containsExactly("west");
+    }
 }

@@ -14,12 +14,17 @@ final class FrameReader {
     private final Greetings greetings;
     private final Meta meta;
     private final FrameChecks checks;
+    private final Plan plan;
     private long activity;
+
+    /** The frame that is being read gives a number to another peer than this definition does. */
+    private boolean isOfAnotherLine;
 
     FrameReader(Delivery delivery, Greetings greetings, Plan plan, Meta meta) {
         this.delivery = delivery;
         this.greetings = greetings;
         this.meta = meta;
+        this.plan = plan;
         checks = new FrameChecks(plan);
     }
 
@@ -46,13 +51,16 @@ final class FrameReader {
         if (!meta.isRecovering) {
             checks.inbox(link);
         }
+        isOfAnotherLine = false;
         List<Runnable> sections = new ArrayList<>();
         List<Runnable> vouching = new ArrayList<>(0);
         while (in.hasMore()) {
             Section section = Section.of(in.octet());
             (vouchesForMessages(section) ? vouching : sections).add(section(link, section, in));
         }
-        return () -> take(link, header, sections, vouching);
+        return isOfAnotherLine
+                ? () -> greetings.partFrom(link, delivery.nowMs())
+                : () -> take(link, header, sections, vouching);
     }
 
     /** No wave waits for a laptop. So a seal or an answer is true there only once it has all that its neighbour has sent before. */
@@ -90,6 +98,9 @@ final class FrameReader {
             case PAGE -> {
                 Pages.Telling telling = Pages.Telling.read(in);
                 checks.telling(telling, delivery.pages.version(telling.origin()));
+                isOfAnotherLine |= !telling.name().isEmpty()
+                        && telling.origin() < plan.peers.size()
+                        && !telling.name().equals(plan.peers.get(telling.origin()));
                 yield () -> delivery.pages.take(link, telling);
             }
             case WANT -> {

@@ -2,6 +2,7 @@ package org.crosswalk.core.delivery;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.lineage.Runs;
 import org.crosswalk.core.meaning.Plan;
@@ -23,6 +24,7 @@ final class Greetings {
     private final Deposits deposits;
     private final Outboxes outboxes;
     private final Delivery.Taker taker;
+    private final Set<Link> withOtherNumbers = new HashSet<>();
     private boolean isOldCopy;
     private boolean hasMetNeighbour;
 
@@ -61,12 +63,24 @@ final class Greetings {
         deposits.disconnected(link);
         link.inbox.addAll(untaken);
         link.connection = connection;
+        withOtherNumbers.remove(link);
         link.owesHello = true;
     }
 
     private void forget(Link link, long nowMs) {
         link.forgetConnection(nowMs);
         pages.disconnected(link);
+    }
+
+    /** The neighbour passes on a peer of another line of editions, whose transactions would be taken for those of one of this line. */
+    void partFrom(Link link, long nowMs) {
+        if (link.isGreeted) {
+            withOtherNumbers.add(link);
+            forget(link, nowMs);
+            deposits.disconnected(link);
+            link.heardEdition = Tau.NEVER;
+            link.isOfAnotherLine = link.owesHello = true;
+        }
     }
 
     Hello hello(Link link) {
@@ -147,7 +161,7 @@ final class Greetings {
 
     /** Notes the neighbour's editions, and returns whether the two may talk. */
     private boolean agreeOnEditions(Link link, Hello hello) {
-        boolean isOfAnotherLine = isOfAnotherLine(hello.ownEdition());
+        boolean isOfAnotherLine = isOfAnotherLine(hello.ownEdition()) || withOtherNumbers.contains(link);
         link.owesHello |= isOfAnotherLine != link.isOfAnotherLine;
         link.isOfAnotherLine = isOfAnotherLine;
         boolean isUnknown = isOfAnotherLine
