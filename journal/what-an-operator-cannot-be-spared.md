@@ -1,0 +1,46 @@
+# Tests of changes, restores and upgrades that cannot be met
+
+Each proof gives a second story in which the deciding peer or command has exactly the same inputs, and the promises ask for the opposite. The tests stay, expected to fail.
+
+## A restored peer's regrade, after a clock was ahead
+
+`TwoHistoriesTest.alsoOnceThatTimeHasCome` and `2-a-restored-peers-regrade-follows-a-fast-clock` want the restored peer's 9 to beat the 6 of its lost disk.
+
+The peer must take the 9 offline (promise 1), and answers with a stamp. Stamps sort in the order that settles conflicts. The backup, the secrets and the time of day are the same however far ahead the lost disk's clock was, so no stamp that it can draw is later in all such stories.
+
+Could the recovery mend that afterwards? Take a second story: a spare is started from the backup and given the 9, while the original is merely offline, and is given the 6 an hour later. Both logs are the same as before, stamp for stamp, and there the later 6 must win.
+The neighbours heard of the 6 at another time, but nothing orders that against the 9, which was entered offline, but for clocks, which may be wrong.
+
+`OvertakenUpdates` guesses where a folder knows that it is restored and the other stamp is still in the future. A plain copy with a slow clock looks like an original whose spare has run, so it does not guess there. Nothing is lost in silence: history has both grades.
+
+## An outdated network folder, with every peer away
+
+`OutdatedFoldersTest.theCopyMakesNoEditionWhileThePeersThatKnowBetterAreAway` wants a refusal.
+
+In the second story the copy is not outdated, since no later edition was made. Its bytes are the same, and nobody answers in either. There promise 5 wants the change to be made while peers are offline.
+
+That proves only that the line of editions can fork. Neighbours on two lines say so. So does a campus that is told of a laptop under the number of its own (`TwoLinesTest`).
+
+## An outdated bundle
+
+`OutdatedBundleTest.itIsNotReadyWithoutAGradeThatOnlyTheMissedNeighbourKeeps` wants north to wait for a laptop of which neither its bundle nor south has heard.
+
+In the second story no laptop was ever made. North has the same bundle, the same empty disk and the same frames from south, for as long as the laptop stays away, and must become ready. The grade is not lost: north recovers again when it meets the laptop, which `elseItRecoversAgainWhenItMeetsTheNeighbourThatItHadMissed` shows.
+
+## A retired peer's rows behind an absent relay
+
+`ChangeOfDefinitionTest.orEvenWhileItIsAway` wants south to drop east's row while north, which passed it on, is away.
+
+In the second story a further peer has given north the same row. North sends one support for a row, however many it has, so south has the same events. There promise 4 wants the row to survive the loss of one support, with no flicker. Only north can tell the two apart.
+
+## A delete and a resit in one transaction of format 9
+
+`UpgradePointTest.anUpgradeEndsTheExamThatAResitHadReplaced` wants the upgrade to end the old exam at its home.
+
+That release netted the two edits before it logged them, and logged no erasure for a row that was there afterwards. So the erasure is in no log, and the upgrade keeps what was stored and shown. To guess one would erase a remark at home that the old release had kept.
+
+## A held delete that is older than a new mapping
+
+`LateDeleteTest` wants the same tables whether the delete reaches the mapping's source before the edition or after it. Seeds 284 and 370 of `serial --edits 60 --changes 3` are of that kind.
+
+If it comes after, the target has shown the row, and promise 2 keeps it there while the transaction is held. If it comes before, the row had ended when the mapping was added, and [must not leave its source](third-leaks-and-leaving.md). Promise 5 wants the two to end alike. They do once the hold lifts.
