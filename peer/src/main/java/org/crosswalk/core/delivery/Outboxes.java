@@ -191,7 +191,9 @@ public final class Outboxes {
         Map<String, Instant> times = new HashMap<>();
         for (Link link : links) {
             long taken = link.isGreeted ? link.window.beforeUntaken() : 0;
-            if (trees.entryAfter(link, taken) instanceof Entry entry) {
+            // What is sent again to a neighbour that recovers has no time.
+            if (trees.entryAfter(link, taken) instanceof Entry entry
+                    && Message.waveOf(trees.body(entry)).isSome()) {
                 times.put(
                         link.name,
                         Instant.ofEpochMilli(Message.waveOf(trees.body(entry)).wallMs()));

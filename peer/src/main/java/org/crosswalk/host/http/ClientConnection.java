@@ -136,8 +136,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         keepAlive = HttpUtil.isKeepAlive(head) && !waits;
         version = head.protocolVersion();
         droppedBytes = 0;
-        QueryStringDecoder uri =
-                new QueryStringDecoder(SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("/"));
+        QueryStringDecoder uri = QueryStringDecoder.builder()
+                .semicolonIsNormalChar(true)
+                .build(SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("/"));
         Router router = lobby.router();
         shared = router.isShared(uri.rawPath());
         ApiRoute route = router.admit(head, uri.rawPath());
