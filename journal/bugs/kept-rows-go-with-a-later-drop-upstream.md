@@ -1,11 +1,13 @@
-# Kept rows go with a later drop upstream
+# Kept rows went with a later drop upstream
 
 **Found by** a tester who had not written the code.
 
-**How it showed.** West had kept what south's mapping gave. When the mapping from north to south was dropped, west lost north's exams, and the preview had not named it.
+**How it showed.** West had kept what south's mapping gave. When the mapping from north to south was dropped, west lost north's exams. A new rank or default at south changed them.
+
+**Invariant.** What a kept mapping has sent changes only by a late edit, or when the mapping is put back.
 
 **Cause.** A kept mapping still runs on its source's past, so that late edits reach the target. A drop, a rank or a default rewrites that past.
 
-**Fix, in part.** The preview follows kept mappings, and counts those rows. They still go: the source would have to tell what an edition rewrites from what a late edit does, also in a recovery.
+**Fix.** The source freezes what such a speaker had sent, and logs it (`KeptRows`). See [frozen rows](../frozen-rows.md).
 
-**Test.** `ChangeTest.aPreviewNamesKeptRowsThatHaveComeThroughAChangedTable`. `KeptRowsTest.theyOutlastTheDropOfAMappingThatHadFedTheirSource` is expected to fail.
+**Test.** `KeptRowsTest`, from `theyOutlastTheDropOfAMappingThatHadFedTheirSource` on.

@@ -6,6 +6,7 @@
 
 **Cause.** Those placeholders are computed under the network's key at each read, and `salvage` ran under a throw-away key.
 
-**Fix.** It takes that key from any peer's credentials in the folder. If all are lost, it reads the folder's copy for SQL, which was computed under the key. **Still open** if that is gone too, which `salvage` says. The store would have to keep the key, and with it every backup.
+**Fix.** It takes that key from any peer's credentials in the folder. If all are lost, it reads each old placeholder from the stored saying that gave it a parent (`FormerBlanks`).
+A first cure read the copy for SQL instead. That worked only after a clean stop, and never for a backup.
 
-**Test.** `SalvageTest`, in which `andTheCopyForSqlToo` is expected to fail.
+**Test.** `SalvageTest`.

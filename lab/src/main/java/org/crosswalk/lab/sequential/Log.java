@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.FrozenSpeaker;
 import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
@@ -136,5 +139,45 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
                 .map(Host::peerKey)
                 .findFirst()
                 .orElse(new byte[32]);
+    }
+
+    /** What a peer's speakers had said of kept rows when a later edition rewrote their past, by table, key and side. */
+    static Map<Object, FrozenSpeaker> frozenSpeakers(Plan plan, SortedMap<Tau, byte[]> entries) {
+        Map<Object, FrozenSpeaker> last = new LinkedHashMap<>();
+        changes(plan, entries)
+                .filter(Change::isFrozenSpeaker)
+                .map(FrozenSpeaker::of)
+                .forEach(speaker -> last.put(List.of(speaker.table(), speaker.key(), speaker.isLocal()), speaker));
+        return Maps.filterValues(last, speaker -> !speaker.parts().isEmpty());
+    }
+
+    /** Those that a recovery has added, and that only enter again what an earlier entry of the restored peer has put into the same cells. */
+    public static Set<Tau> enteredAgain(Host host, Cluster cluster) {
+        SortedMap<Tau, byte[]> entries = on(host.disk());
+        Set<Tau> again = new HashSet<>();
+        if (entries.keySet().stream().anyMatch(Tau::isOfRestoredPeer)) {
+            Plan plan = new Plan(host.network(), host.name(), cluster.networkKey(), host.peerKey());
+            Set<Object> typed = new HashSet<>();
+            entries.forEach((stamp, entry) -> {
+                List<Change> changes = Change.readLogged(plan, stamp, entry);
+                List<Object> cells = changes.stream().flatMap(Log::cellsOf).toList();
+                if (new Decoder(entry).tau().isNone()
+                        && !cells.isEmpty()
+                        && typed.containsAll(cells)
+                        && changes.stream().allMatch(change -> change.kind == State.EDIT)) {
+                    again.add(stamp);
+                } else if (stamp.isOfRestoredPeer()) {
+                    typed.addAll(cells);
+                }
+            });
+        }
+        return again;
+    }
+
+    private static Stream<Object> cellsOf(Change change) {
+        return IntStream.range(0, change.body.cells().length)
+                .boxed()
+                .flatMap(column -> Stream.ofNullable(change.body.cell(column))
+                        .map(cell -> List.of(change.head, change.row, column, cell.value())));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -27,6 +28,8 @@ import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Frozen;
+import org.crosswalk.core.replay.FrozenSpeaker;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
 
@@ -63,6 +66,9 @@ public final class SequentialRun {
     /** By tau, the corrections that a peer has kept. */
     private final ListMultimap<Tau, Map.Entry<Integer, Change>> kept = ArrayListMultimap.create();
 
+    /** What stands in for some of a voice's claims. */
+    private final ListMultimap<Voice, Frozen> frozen = LinkedListMultimap.create();
+
     private final NavigableSet<Tau> done = new TreeSet<>();
     private final Set<Tau> withEdits = new HashSet<>();
     private int cutTransactions;
@@ -94,6 +100,11 @@ public final class SequentialRun {
         SortedMap<Tau, Tau> starts = Log.lateStarts(plan, entries);
         plan.startLate(starts);
         lateStarts.addAll(starts.values());
+        for (FrozenSpeaker speaker : Log.frozenSpeakers(plan, entries).values()) {
+            frozen.putAll(
+                    new Voice(plan.self, new Item(plan.rels.get(speaker.table()), speaker.key()), speaker.isLocal()),
+                    speaker.parts());
+        }
         Iterables.concat(Log.keptCorrections(plan, entries), Log.briefClaims(plan, entries))
                 .forEach(change -> kept.put(change.tau, Map.entry(plan.self, change)));
     }
@@ -166,6 +177,10 @@ public final class SequentialRun {
         said.replaceAll((_, last) -> last.settled());
         Map<Voice, Said> settled = new HashMap<>(said);
         kept.keySet().stream().filter(stamp::isOfSameTxn).forEach(tau -> alarms.put(tau.round(), new TreeSet<>()));
+        frozen.values().stream()
+                .flatMap(part -> part.events().stream())
+                .filter(event -> stamp.isOfSameTxn(event.tau))
+                .forEach(event -> alarms.put(event.tau.round(), new TreeSet<>()));
         for (int round = 0; !inputs.isEmpty() || !changed.isEmpty() || !alarms.isEmpty(); round++) {
             mostRounds = Math.max(mostRounds, round);
             boolean endsHop = (round + 1) % Tau.ROUNDS_OF_A_HOP == 0;
@@ -175,6 +190,7 @@ public final class SequentialRun {
                 continue;
             }
             kept.get(stamp.inRound(round)).forEach(each -> tellKept(each.getKey(), each.getValue()));
+            sendFrozen(stamp.inRound(round));
             changed.addAll(inputs.keySet());
             inputs.forEach((peer, told) -> peer(peer).take(told));
             inputs.clear();
@@ -213,7 +229,24 @@ public final class SequentialRun {
         if (speaker.alarm() != 0) {
             alarms.computeIfAbsent(speaker.alarm(), _ -> new TreeSet<>()).add(voice.peer);
         }
-        last.changeTo(next, speaker.dead(), (given, kind, body) -> send(voice, given, tau.next(), kind, body));
+        last.changeTo(next, speaker.dead(), (given, kind, body) -> {
+            if (frozen.isEmpty()
+                    || frozen.get(voice).stream()
+                            .noneMatch(part -> part.covers(given.peer(), given.head(), given.row()))) {
+                send(voice, given, tau.next(), kind, body);
+            }
+        });
+    }
+
+    private void sendFrozen(Tau tau) {
+        frozen.forEach((voice, part) -> {
+            for (Change event : Iterables.filter(part.events(), each -> each.tau.equals(tau))) {
+                Given given =
+                        new Given(part.peer(), event.head, event.row, List.of(event.key), 0, event.source, event.body);
+                int kind = event.kind != Change.COUNT ? event.kind : event.count > 0 ? State.START : State.END;
+                send(voice, given, tau, kind, event.body);
+            }
+        });
     }
 
     private void send(Voice voice, Given given, Tau tau, int kind, Claim body) {

@@ -250,4 +250,17 @@ class AddedByAnEditionTest {
                 .loseDisk("west");
         assertThat(story.exams("west")).isEqualTo("e1 B");
     }
+
+    @Test
+    void aNewCycleThatChangesNoRowLetsReadersGoOn() {
+        Story story = new Story(copy("north", "south"))
+                .put("north", "exam", "e1", "A")
+                .grade("south", "e1", "B");
+        long series = story.host("south").engine().stepSeries();
+
+        story.apply(copy("north", "south"), copy("south", "north"));
+
+        assertThat(story.host("south").engine().stepSeries()).isEqualTo(series);
+        assertThat(story.exams("north")).isEqualTo("e1 B");
+    }
 }

@@ -10,7 +10,6 @@ import org.crosswalk.model.api.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --keep-rows}, what has come stays as it is. */
 class KeptRowsTest {
@@ -256,10 +255,113 @@ class KeptRowsTest {
     }
 
     @Test
-    @ExpectedToFail("a kept mapping still runs on its source's past, which a drop rewrites")
     void theyOutlastTheDropOfAMappingThatHadFedTheirSource() {
         Story story = new Story(OUT, ON).put("north", "exam", "e1", "A").applyKeepingRows(OUT);
 
         assertThat(story.apply().exams("west")).isEqualTo("e1 A");
+    }
+
+    private static Story keptAndCutOff() {
+        String gathered = "mapping visits: south.exam(grade: g) -> west.visit(id: g).";
+        return new Story(OUT, ON, gathered)
+                .put("north", "exam", "e1", "A")
+                .put("north", "exam", "e2", "A")
+                .put("north", "exam", "e3", "D")
+                .put("south", "exam", "own", "A")
+                .grade("south", "e2", "B")
+                .delete("north", "exam", "e3")
+                .grade("west", "e1", "C")
+                .applyKeepingRows(OUT)
+                .apply();
+    }
+
+    @Test
+    void andThenAnyLostDisk() {
+        Story story = keptAndCutOff();
+        for (String peer : List.of("west", "south", "north", "west")) {
+            assertThat(story.loseDisk(peer).exams("west")).as(peer).isEqualTo("e1 C, e2 B, own A");
+            assertThat(story.host("west").read().rows("visit")).hasSize(2);
+        }
+        assertThat(story.exams("south")).isEqualTo("own A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void untilTheirMappingIsPutBack(boolean losesItsDiskFirst) {
+        Story story = losesItsDiskFirst ? keptAndCutOff().loseDisk("south") : keptAndCutOff();
+
+        assertThat(story.apply(ON).exams("west")).isEqualTo("own A");
+        assertThat(story.applyKeepingRows().loseDisk("south").exams("west")).isEqualTo("own A");
+    }
+
+    @Test
+    void withBothBackTheyFollowTheirOriginAgain() {
+        Story story = keptAndCutOff().apply(OUT).grade("north", "e2", "E");
+
+        assertThat(story.exams("west")).isEqualTo("e1 C, e2 B, own A");
+        assertThat(story.apply(OUT, ON).exams("west")).isEqualTo("e1 C, e2 E, own A");
+        assertThat(story.delete("north", "exam", "e1").exams("west")).isEqualTo("e2 E, own A");
+    }
+
+    @Test
+    void theyOutlastTheRetirementOfTheirOrigin() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A").applyKeepingRows(OUT);
+
+        assertThat(story.retire("north").apply().exams("south")).isEmpty();
+        assertThat(story.exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void andADropThatTheirOriginFollowsInARecovery() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A").applyKeepingRows(OUT);
+        story.host("north").wipe();
+
+        assertThat(story.apply().exams("south")).isEmpty();
+        assertThat(story.exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void andANewRankAtTheirSource() {
+        String rival = copy("east", "south");
+        Story story = new Story(OUT, rival, copy("south", "west", "g <> 'F'"))
+                .put("east", "exam", "e1", "F")
+                .put("north", "exam", "e1", "A")
+                .put("east", "exam", "e2", "B")
+                .put("north", "exam", "e2", "F")
+                .applyKeepingRows(OUT, rival);
+
+        story.trust("south", "rank = { east = 5 }").apply(OUT, rival);
+
+        assertThat(story.exams("south")).isEqualTo("e1 F, e2 B");
+        assertThat(story.exams("west")).isEqualTo("e1 A");
+        assertThat(story.loseDisk("south").loseDisk("west").exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void soDoThoseOfAMappingWithinAPeer() {
+        String within = "mapping within: south.exam(id: e) -> south.visit(id: e).";
+        Story story = new Story(OUT, ON, within)
+                .put("north", "exam", "e1", "A")
+                .applyKeepingRows(OUT, ON)
+                .apply(ON);
+
+        assertThat(story.host("south").read().rows("visit")).hasSize(1);
+        assertThat(story.loseDisk("south").host("south").read().rows("visit")).hasSize(1);
+        assertThat(story.apply(ON, within).host("south").read().rows("visit")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyGoIfTheirPeerComesToDistrustTheirOrigin(boolean isCutOffFirst) {
+        String[] mappings = {isCutOffFirst ? "" : OUT};
+        Story story = new Story(OUT, ON)
+                .put("north", "exam", "e1", "A")
+                .put("south", "exam", "own", "B")
+                .applyKeepingRows(OUT)
+                .apply(mappings);
+
+        assertThat(story.trust("west", "distrust = [\"north\"]").apply(mappings).exams("west"))
+                .isEqualTo("own B");
+        assertThat(story.loseDisk("south").exams("west")).isEqualTo("own B");
     }
 }

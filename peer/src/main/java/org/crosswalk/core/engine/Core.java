@@ -3,6 +3,7 @@ package org.crosswalk.core.engine;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
@@ -11,6 +12,7 @@ import org.crosswalk.core.admission.waiting.Gate;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Delivery;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.edit.Editor;
 import org.crosswalk.core.laptops.LimitedLaptops;
 import org.crosswalk.core.lineage.DiskState;
@@ -60,6 +62,7 @@ final class Core {
     final Commits commits = new Commits(this);
     final Recovery recovery;
     final Restepping restepping;
+    final Rechecking rechecking;
     final IdBlocks idBlocks;
     final IdMaker ids;
     final Runs runs;
@@ -104,6 +107,7 @@ final class Core {
         ids = new IdMaker(idBlocks, identity.peerKey(), nonce);
         Uptake uptake = new Uptake(this, identity);
         restepping = new Restepping(this);
+        rechecking = new Rechecking(this);
         uptake.prepare();
         holds.load(() -> {
             restepping.prepare();
@@ -153,6 +157,20 @@ final class Core {
         Tau stamp = clock.forEdition();
         log(stamp, changes, null);
         delivery.outboxes.announce(delivery.outboxes.newRoot(stamp));
+    }
+
+    /** Runs speakers. If their wave rewrites the past, the rows that were kept stay. An old copy would keep them as they once were. */
+    <T> T sparingKeptRows(Cause cause, Supplier<T> work) {
+        boolean rewrites = (cause.flags() & Message.DROPS) != 0 && !meta.isRecovering && !isRestored;
+        T result = !rewrites
+                ? work.get()
+                : replay.keptRows.during(
+                        change -> change.count > 0 && (cause.wave().isRepair() || jobs.hasAny(change.tau.txn())), work);
+        List<Change> frozen = replay.keptRows.takeUnlogged();
+        if (!frozen.isEmpty()) {
+            logApart(frozen);
+        }
+        return result;
     }
 
     /** Logs some of what has been decided of limited laptops' changes, and returns whether there was any. */

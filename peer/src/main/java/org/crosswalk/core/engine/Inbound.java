@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
@@ -220,12 +221,17 @@ final class Inbound implements Delivery.Taker {
                 isRecovering ? Arrival.Kind.SUPPLY : cause.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE;
         Arrival arrival = new Arrival(core.gate, core.replay, cause.wave(), kind, Message.via(cause.flags()));
         KeptParents parents = new KeptParents(core, cause.wave(), kind == Arrival.Kind.REMOTE ? changes : List.of());
-        Firing firing =
-                KeptCorrections.during(core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing));
+        Firing firing = core.sparingKeptRows(
+                cause,
+                () -> KeptCorrections.during(
+                        core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing)));
         KeptCorrections.keep(core, parents.toLog(), arrival, firing);
         arrival.restsOn(rests);
         if (kind == Arrival.Kind.REMOTE) {
             firing.restingOn(rests);
+        }
+        if (kind == Arrival.Kind.REMOTE && (cause.flags() & Message.DROPS) == 0) {
+            new ChangedByUpgrade(core.batch).noteArrival(core.plan, cause.wave(), changes);
         }
         core.gate.file(arrival, !isRecovering);
         if (isRecovering) {

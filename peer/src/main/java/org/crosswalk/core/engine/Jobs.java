@@ -252,11 +252,13 @@ final class Jobs {
     }
 
     private Slice runSlice(Firing firing, Cause cause, int steps) {
-        Slice slice = firing.run(
-                steps,
-                bounds(firing, cause),
-                unfinishedBefore(Tau.NEVER, cause),
-                unfinishedBefore(cause.wave(), cause));
+        Slice slice = core.sparingKeptRows(
+                cause,
+                () -> firing.run(
+                        steps,
+                        bounds(firing, cause),
+                        unfinishedBefore(Tau.NEVER, cause),
+                        unfinishedBefore(cause.wave(), cause)));
         slice.beyondHorizon().forEach((tau, rest) -> awaitHorizon(tau, rest, cause.paced()));
         if (firing.followsLull() || slice.afterLull() != null) {
             awaitLull(slice, cause, core.delivery.nowMs() + lulls.lullMs(cause.wave(), firing.followsLull()));
@@ -443,6 +445,11 @@ final class Jobs {
         return job instanceof Job.Resending resending
                 && !core.meta.isRecovering
                 && !resending.inventory.link().hasSent(resending.lastQueued);
+    }
+
+    /** Whether some speakers of a wave are still to run. */
+    boolean hasAny(Tau wave) {
+        return byWave.containsKey(wave);
     }
 
     boolean isDue() {

@@ -30,6 +30,7 @@ import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.recovery.SetAside;
 import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.FormerBlanks;
 import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.storage.Meta;
@@ -98,6 +99,7 @@ public final class PeerEngine implements Engine {
         this.store = store;
         this.limits = limits;
         plan = TakenEdition.planFor(network, identity, new Batch(store));
+        FormerBlanks.giveTo(plan, store);
         definition = network.since().clock() + "-" + Long.toHexString(plan.atlas.numbers.fingerprint());
         nonces = new SplittableRandom(identity.nonce());
         submissions = new Submissions(identity, nonces::nextLong, coroutines);
@@ -218,6 +220,7 @@ public final class PeerEngine implements Engine {
             core.show();
         }
         isBusy |= core.holds.tryMore();
+        isBusy |= isBetweenMessages && core.rechecking.work(timeMs);
         isBusy |= core.steps.sweep();
         hasWorked |= core.history.logSome();
         // Its stamp could overtake a large commit's.
@@ -270,7 +273,8 @@ public final class PeerEngine implements Engine {
     }
 
     private long wakeAtMs() {
-        long wakeAtMs = Longs.min(core.delivery.wakeAtMs(), core.jobs.wakeAtMs(), submissions.wakeAtMs());
+        long wakeAtMs = Longs.min(
+                core.delivery.wakeAtMs(), core.jobs.wakeAtMs(), core.rechecking.wakeAtMs(), submissions.wakeAtMs());
         return core.meta.isRecovering
                 ? wakeAtMs
                 : Longs.min(
@@ -368,6 +372,7 @@ public final class PeerEngine implements Engine {
                 && submissions.isEmpty()
                 && inputs.isEmpty()
                 && core.jobs.isEmpty()
+                && !core.rechecking.isUnderWay()
                 && core.delivery.isIdle()
                 && (core.meta.isRecovering
                         || (core.gate.isIdle() && core.recovery.firstRead().servesClients()));
@@ -378,7 +383,7 @@ public final class PeerEngine implements Engine {
                 definition,
                 core.delivery.behind(),
                 core.delivery.ahead(),
-                core.isFollowingEdition,
+                core.isFollowingEdition || core.rechecking.isUnderWay(),
                 isOffline,
                 core.holds.count() + core.gate.count() + core.delivery.refusals.count(),
                 core.meta.placeholders,

@@ -9,6 +9,7 @@ import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.recovery.Recovery;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.FrozenSpeaker;
 
 /** Does for a recovery what only the engine can. */
 record RepairWorker(Core core) implements Recovery.Worker {
@@ -20,6 +21,9 @@ record RepairWorker(Core core) implements Recovery.Worker {
         changes.removeIf(Change::isLateStart);
         changes.stream().filter(Change::isVerdict).forEach(core.laptops.verdicts::noteLogged);
         changes.removeIf(Change::isVerdict);
+        List<Change> frozen = changes.stream().filter(Change::isFrozenSpeaker).toList();
+        changes.removeIf(Change::isFrozenSpeaker);
+        frozen.forEach(speaker -> changes.addAll(core.replay.keptRows.restore(FrozenSpeaker.of(speaker))));
         // The disk may have been lost before it could log the end of these.
         changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);

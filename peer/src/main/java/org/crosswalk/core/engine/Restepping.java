@@ -1,6 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
+import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.meaning.Rel;
@@ -24,11 +25,13 @@ final class Restepping {
 
     private final Core core;
     private final boolean isOutdated;
+    private final ChangedByUpgrade.LastShown lastShown;
     private int table = DONE;
     private @Nullable Key lastDone;
 
     Restepping(Core core) {
         this.core = core;
+        lastShown = new ChangedByUpgrade.LastShown(core.meta.series, core.meta.lastStep);
         boolean hasRows = !core.meta.isRecovering && TakenEdition.read(core.batch) != null;
         isOutdated = hasRows && core.batch.counter(Format.MEANING_OF_STORE) < Format.LAST_CHANGE_OF_MEANING;
         if (core.batch.get(Space.RESTEPPED_UP_TO.key()) instanceof byte[] record) {
@@ -52,6 +55,7 @@ final class Restepping {
     void begin() {
         core.batch.setCounter(Format.MEANING_OF_STORE, Format.LAST_CHANGE_OF_MEANING);
         if (isOutdated) {
+            new ChangedByUpgrade(core.batch).begin(core.plan, lastShown);
             // Rows may have changed without a step, so readers of the stream must read the tables again.
             core.meta.series += 2;
             core.holds.showAndCheckAll(List.of());
@@ -87,6 +91,7 @@ final class Restepping {
         Tau wave = core.clock.forTransaction(core.delivery.wallMs());
         Debt root = core.delivery.outboxes.newRoot(wave);
         core.log(wave, List.of(), null);
+        new ChangedByUpgrade(core.batch).noteWave(wave);
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
         Firing firing = core.replay.step(speakers, Uptake.BEFORE_ALL, arrival);
         core.gate.file(arrival, true);

@@ -54,7 +54,12 @@ final class Uptake {
         taken = core.meta.isRecovering ? null : TakenEdition.read(core.batch);
         before = taken == null || taken.stamp().equals(latest.stamp())
                 ? plan
-                : new Plan(taken.among(plan.network), identity.name(), identity.networkKey(), identity.peerKey());
+                : new Plan(
+                        taken.among(plan.network),
+                        identity.name(),
+                        identity.networkKey(),
+                        identity.peerKey(),
+                        taken.indexes());
         concern = new Concern(before, plan);
     }
 
@@ -100,12 +105,15 @@ final class Uptake {
         if (before == plan) {
             return;
         }
-        if (concern.rereads() || concern.widens()) {
+        boolean showsOtherRows = concern.widens() || (concern.rereads() && !showsTheSame());
+        if (showsOtherRows) {
             // Rows have changed without a step, so readers of the stream must read the tables again.
             core.meta.series += 2;
         }
-        if (concern.rechecks()) {
+        if (concern.rechecks() && showsOtherRows) {
             core.holds.showAndCheckAll(List.of());
+        } else if (concern.rechecks()) {
+            core.rechecking.begin();
         }
         List<Link> retired = core.delivery.links.stream()
                 .filter(link -> link.isClosed && before.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
@@ -118,6 +126,25 @@ final class Uptake {
                 || core.laptops.hasWork()) {
             launch(retired, withoutAWay);
         }
+    }
+
+    /** Then the copy for SQL stays, which takes far longer to make again. */
+    private boolean showsTheSame() {
+        core.rows.flush();
+        return FormerViews.hasSameSchema(before, plan)
+                && before.tables.stream().allMatch(old -> showsTheSame(plan.rels.get(old.index)));
+    }
+
+    private boolean showsTheSame(Rel rel) {
+        for (List<Row> page = core.rows.page(rel, null, ROWS_OF_A_PAGE);
+                !page.isEmpty();
+                page = core.rows.page(rel, page.getLast().id, ROWS_OF_A_PAGE)) {
+            if (!page.stream().allMatch(new FormerViews(core, before)::showsTheSame)) {
+                return false;
+            }
+            core.rows.trim();
+        }
+        return true;
     }
 
     private boolean startsLate() {
@@ -206,8 +233,10 @@ final class Uptake {
     /** Runs the mappings within this peer, and returns the work for those that lead to others. */
     private Firing step(List<Key> speakers, Tau wave, int flags) {
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
-        Firing firing =
-                KeptCorrections.during(core, flags, arrival, filing -> core.replay.step(speakers, from(), filing));
+        Firing firing = core.sparingKeptRows(
+                new Cause(null, flags, wave),
+                () -> KeptCorrections.during(
+                        core, flags, arrival, filing -> core.replay.step(speakers, from(), filing)));
         core.gate.file(arrival, true);
         return firing;
     }

@@ -55,6 +55,9 @@ public final class Rel {
     /** Its number in routes. */
     public final int id;
 
+    /** Gives a {@link #blank} the name that it had under the key with which the store was written. */
+    public Function<Value, Value> asWritten = blank -> blank;
+
     boolean isBindings;
     /** The UNIQUE columns that say who a row with an invented id is, or null. */
     int @Nullable [] naming;
@@ -195,10 +198,10 @@ public final class Rel {
     }
 
     /** The placeholder of a column that is left out. */
-    Value blank(int column, List<Value> rowKey) {
+    public Value blank(int column, List<Value> rowKey) {
         List<Value> usual = new ArrayList<>(rowKey);
         usual.replaceAll(Unknown::usual);
-        return names.ofCell(atlas.peerName(peer), atlas.numbers.withFirstColumns(id), column, usual);
+        return asWritten.apply(names.ofCell(atlas.peerName(peer), atlas.numbers.withFirstColumns(id), column, usual));
     }
 
     public boolean acceptsDeletesOf(Tau stamp) {

@@ -106,7 +106,17 @@ public final class Change {
     }
 
     public boolean isVerdict() {
-        return isAdopted && feed == 0 && !row.isEmpty();
+        return isAdopted && feed == 0 && !row.isEmpty() && kind == State.END;
+    }
+
+    /** For the log alone. */
+    static Change frozenSpeaker(Plan plan, Value record) {
+        return own(plan.keyedEdits, List.of(record), Tau.NONE, State.START, Claim.NOTHING, 0)
+                .adopted();
+    }
+
+    public boolean isFrozenSpeaker() {
+        return isAdopted && feed == 0 && kind == State.START;
     }
 
     /** This peer says for itself, and logs, a correction that an event had brought. */

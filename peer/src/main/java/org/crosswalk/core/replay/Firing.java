@@ -201,7 +201,8 @@ public final class Firing {
             }
             Row row = replay.rows.get(speaker);
             Rerun rerun = runFrom(row, cause.from);
-            int rewritten = rerun.store((peer, change) -> send(row, peer, change.causedBy(cause.edit)));
+            int rewritten = replay.keptRows.store(
+                    rerun, row, side, (peer, change) -> send(row, peer, change.causedBy(cause.edit)));
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
             leave(speaker, rerun, cause.edit);

@@ -42,6 +42,7 @@ public final class Replay {
     }
 
     public final Rows rows;
+    public final KeptRows keptRows;
     public Screen screen = arrived -> arrived;
     /** Counts this peer's applications. */
     public long serial;
@@ -79,6 +80,7 @@ public final class Replay {
         inputs = new Inputs(rows, batch);
         readers = new Readers(batch);
         sayings = new Sayings(batch);
+        keptRows = new KeptRows(this, plan, batch);
     }
 
     /** A measure of its work so far: each step of a speaker counts one, and so does each state that a row has taken. Large rows count by their size. */
@@ -147,6 +149,8 @@ public final class Replay {
             rows.reach(row, Tau.NONE);
             if (!row.events.isEmpty()) {
                 firing.wake(row.id, row.events.getFirst().tau, 0);
+            } else if (keptRows.isUnsent(row)) {
+                firing.wake(row.id, plan.network.since(), 0);
             }
         }
         return firing;

@@ -60,14 +60,12 @@ public final class Resend {
     private void repeat(Row row, Slice slice) {
         List<Saying> all = replay.sayings.since(row, Side.REMOTE, Tau.NONE);
         replay.steps += Math.max(row.weight(), all.size() - 1);
-        for (int i = 1; i < all.size(); i++) {
-            all.get(i).emit(all.get(i - 1), 1, (to, change) -> {
-                if (to == peer) {
-                    replay.steps += change.weight() - 1;
-                    slice.send(to, change);
-                }
-            });
-        }
+        replay.keptRows.repeat(row, all, (to, change) -> {
+            if (to == peer) {
+                replay.steps += change.weight() - 1;
+                slice.send(to, change);
+            }
+        });
     }
 
     /** Whether it has yet to come to a speaker. What that says meanwhile is not sent. */

@@ -21,9 +21,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.crosswalk.core.program.Atlas;
-import org.crosswalk.core.program.Fate;
-import org.crosswalk.core.program.Version;
 import org.crosswalk.model.network.FirstDefaults;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
@@ -246,13 +243,6 @@ public record DefinitionChange(Network before, Network after) {
                 first.addAll(heads);
             }
         }
-        // What a source has given by a mapping whose rows were kept goes with its own rows' past.
-        Atlas.of(before).numbers.versions().stream()
-                .filter(text -> text.fate() == Fate.KEPT)
-                .map(Version::mapping)
-                .filter(kept -> after.peers().containsKey(kept.source()))
-                .forEach(kept -> names(kept.source(), kept.body())
-                        .forEach(table -> feeds.putAll(table, names(kept.target(), kept.head()))));
         TreeSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
         reached.removeIf(table -> !after.peers().containsKey(peerOf(table)));

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.engine.Rechecking;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.host.credentials.Keyring;
@@ -43,6 +44,7 @@ public final class Instance {
     private volatile @Nullable DiskVersion version;
     private CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
     private long writesWhenAsked = -1;
+    private Runnable chore = () -> {};
 
     Instance(Peer peer, Engine engine, RocksStore store, Path tablesFolder, Links links, Meters meters)
             throws IOException {
@@ -58,6 +60,11 @@ public final class Instance {
 
     void start(Consumer<Throwable> onFailure) {
         driver.start(onFailure);
+    }
+
+    /** Has this run between two turns, about once a second while the store is written. */
+    void afterWrites(Runnable work) {
+        chore = work;
     }
 
     public SqlTables tables() {
@@ -120,7 +127,12 @@ public final class Instance {
         long writes = store.writeCount();
         if (asked.isDone() && writes != writesWhenAsked) {
             writesWhenAsked = writes;
-            asked = driver.read(_ -> DiskState.versionOf(store), patienceMs > 0 ? 0 : VERSION_PATIENCE_MS)
+            asked = driver.read(
+                            _ -> {
+                                chore.run();
+                                return DiskState.versionOf(store);
+                            },
+                            patienceMs > 0 ? 0 : VERSION_PATIENCE_MS)
                     .thenAccept(synced -> version = synced);
         }
         asked.exceptionally(_ -> null)
@@ -132,6 +144,14 @@ public final class Instance {
     /** Whether it shows the rows from before an upgrade, and the next instance would show those after it. */
     public boolean isToBeReopened() {
         return isToBeReopened.getAsBoolean();
+    }
+
+    /** See {@link Rechecking}. */
+    public boolean isRechecking() {
+        return lastStatus().changing()
+                && driver.read(_ -> Rechecking.isUnderWay(store))
+                        .exceptionally(_ -> false)
+                        .join();
     }
 
     boolean isStuck() {

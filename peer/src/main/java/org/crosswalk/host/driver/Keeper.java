@@ -66,6 +66,11 @@ public final class Keeper {
     private boolean isDamaged;
     private volatile boolean mayHaveRunElsewhere;
 
+    /** Closes the tables of the instance before, which answer queries for as long as the next engine takes to open. */
+    public interface Handover {
+        void closeTables() throws InterruptedException;
+    }
+
     /** Returns once the first turn is on disk. Someone then has to call {@link #watch} again and again. */
     public Keeper(
             Network network,
@@ -74,7 +79,8 @@ public final class Keeper {
             Keyring keyring,
             Set<String> released,
             DataFolder data,
-            Links links)
+            Links links,
+            Handover handover)
             throws IOException, InterruptedException {
         this.network = network;
         this.latest = network;
@@ -87,7 +93,7 @@ public final class Keeper {
         lastVersion = new LastVersion(credentials);
         recentRequests = new RecentRequests(credentials.folder(), credentials.peerKey(), RecentRequests.USUAL_COUNT);
         removedPeople = new RemovedPeople(credentials);
-        this.instance = open(data.openStore());
+        this.instance = open(data.openStore(), handover);
     }
 
     /** See {@link Engine#knowOf}. */
@@ -205,10 +211,10 @@ public final class Keeper {
         }
     }
 
+    /** Its tables stay open. */
     public void stop() throws IOException, InterruptedException {
         instance.version(VERSION_PATIENCE_MS).ifPresent(lastVersion::note);
         instance.stop(new UnavailableException("stopping", "the peer is stopping"));
-        instance.tables().close();
     }
 
     private static UnavailableException noRoom() {
@@ -232,7 +238,7 @@ public final class Keeper {
         try {
             RocksStore store = data.openStore();
             instance.tables().close();
-            instance = open(store);
+            instance = open(store, () -> {});
             failure = null;
             LOG.info("the store is open again");
         } catch (IOException | RuntimeException e) {
@@ -254,7 +260,7 @@ public final class Keeper {
     }
 
     /** Takes over the store, and closes it if it cannot be used. */
-    private Instance open(RocksStore store) throws IOException, InterruptedException {
+    private Instance open(RocksStore store, Handover handover) throws IOException, InterruptedException {
         Instance opened;
         boolean isRestored;
         try {
@@ -281,8 +287,12 @@ public final class Keeper {
             Engine engine = Engines.open(network, identity, store, Limits.USUAL, ThreadCoroutine::new);
             engine.knowOf(latest);
             removedPeople.enforce(engine);
+            handover.closeTables();
+            UpgradeList list = new UpgradeList(data.changedByUpgrade());
+            Upgrade.compareIfDue(store, engine, network.peer(name), data, list);
             opened = new Instance(network.peer(name), engine, store, data.tables(), links, meters);
-        } catch (IOException | RuntimeException e) {
+            opened.afterWrites(() -> Upgrade.listSome(store, network.stored().peer(name), list));
+        } catch (IOException | InterruptedException | RuntimeException e) {
             store.close();
             throw e;
         }

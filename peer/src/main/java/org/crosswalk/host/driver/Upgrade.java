@@ -1,31 +1,32 @@
 package org.crosswalk.host.driver;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.Writer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.logging.Logger;
+import org.crosswalk.core.admission.ChangedByUpgrade;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.picture.ChangedRows;
 import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.core.upgrade.Conversion;
 import org.crosswalk.host.credentials.Credentials;
-import org.crosswalk.host.credentials.PrivateFiles;
-import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.rocks.DataFolder;
+import org.crosswalk.host.sql.QueryException;
+import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
-import org.crosswalk.model.value.Value;
-import org.jspecify.annotations.Nullable;
 
-/** The two ends of an upgrade, in a data folder whose store no engine is using. */
+/** What an upgrade does in a data folder, while no engine is using its store. */
 public final class Upgrade {
     private static final Logger LOG = Logger.getLogger("store");
+
+    private static final int ROWS_AT_ONCE = 10_000;
 
     private Upgrade() {}
 
@@ -44,45 +45,45 @@ public final class Upgrade {
             return;
         }
         if (ChangedRows.areAny(store)) {
-            PrivateFiles.write(data.changedByUpgrade(), draft -> writeChanges(store, peer, draft));
-            LOG.warning("the upgrade is done. " + data.changedByUpgrade() + " lists the rows that have changed");
-        } else {
-            LOG.info("the upgrade is done");
+            Files.deleteIfExists(data.changedByUpgrade());
+            UpgradeList list = new UpgradeList(data.changedByUpgrade());
+            ChangedRows.forEach(store, peer, row -> list.add(row.table(), row.before(), row.after()));
+            list.flush();
         }
+        LOG.info("the upgrade is done");
         Picture.drop(store);
     }
 
-    private static void writeChanges(Store store, Peer peer, Path file) throws IOException {
-        try (Writer out = Files.newBufferedWriter(file)) {
-            // Without it, Excel does not read UTF-8.
-            out.write('\uFEFF');
-            SheetWriter sheet = new SheetWriter(out);
-            sheet.header(List.of("table", "change", "before", "after"));
-            ChangedRows.forEach(store, peer, difference -> {
-                try {
-                    sheet.row(line(difference));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+    /** After an upgrade in place, and before the first turn: lists the rows that the engine reads otherwise than the earlier release did. */
+    static void compareIfDue(Store store, Engine engine, Peer peer, DataFolder data, UpgradeList list)
+            throws IOException {
+        ChangedByUpgrade changed = new ChangedByUpgrade(new Batch(store));
+        if (!(changed.lastShown() instanceof ChangedByUpgrade.LastShown last)) {
+            return;
         }
+        try (SqlTables old =
+                new SqlTables(data.tables(), peer, last.series(), last.step(), new OldCopy.Steps(engine))) {
+            for (Table table : peer.tables().values()) {
+                new OldCopy(old, engine, list).compare(table);
+            }
+        } catch (QueryException _) {
+            LOG.warning("the earlier release has left no copy in " + data.tables()
+                    + ", so only the rows that the upgrade changes from now on are listed");
+        }
+        list.flush();
+        changed.forgetLastShown();
+        changed.batch().commit();
     }
 
-    private static List<Value> line(ChangedRows.Difference difference) {
-        Table table = difference.table();
-        String change = difference.before() == null ? "added" : difference.after() == null ? "removed" : "changed";
-        return List.of(
-                new Value.Text(table.title()),
-                new Value.Text(change),
-                inWords(table, difference.before()),
-                inWords(table, difference.after()));
-    }
-
-    private static Value inWords(Table table, @Nullable List<Value> row) {
-        List<Integer> kept = table.keptColumns();
-        return row == null
-                ? Value.NULL
-                : new Value.Text(
-                        table.describe(kept, kept.stream().map(row::get).toList()));
+    /** Between two turns: lists some of the rows that have changed since, as they were derived again. */
+    static void listSome(Store store, Peer stored, UpgradeList list) {
+        ChangedByUpgrade changed = new ChangedByUpgrade(new Batch(store));
+        List<ChangedByUpgrade.Difference> rows = changed.take(ROWS_AT_ONCE);
+        if (!rows.isEmpty()) {
+            rows.forEach(row -> list.add(
+                    Objects.requireNonNull(stored.tables().get(row.storedTable())), row.before(), row.after()));
+            list.flush();
+            changed.batch().commit();
+        }
     }
 }

@@ -136,6 +136,11 @@ public final class Api {
         Objects.requireNonNull(lobby).close(LAST_ANSWERS);
     }
 
+    /** During a pause, until it is paused once more. */
+    public void admitQueries() {
+        Objects.requireNonNull(lobby).admitQueries();
+    }
+
     void accept(Channel channel) {
         Lobby ready = lobby;
         if (ready == null) {

@@ -3,11 +3,12 @@ package org.crosswalk.host.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,9 +17,12 @@ import java.util.concurrent.ScheduledExecutorService;
 final class Lobby {
     private static final int PATIENCE_SECONDS = 30;
 
-    private final Set<CompletableFuture<Void>> waiting = new LinkedHashSet<>();
+    @SuppressWarnings("UndefinedEquals") // Each stands for one request.
+    private final Map<CompletableFuture<Void>, ApiRoute> waiting = new LinkedHashMap<>();
+
     private Router router;
     private boolean isClosed;
+    private boolean admitsQueries;
     private int unanswered;
 
     Lobby(Router router) {
@@ -33,8 +37,8 @@ final class Lobby {
     CompletableFuture<? extends Reply> answer(ApiRoute route, Request request, ScheduledExecutorService loop) {
         ApiRoute current;
         synchronized (this) {
-            if (isClosed) {
-                return reopening(loop).thenComposeAsync(_ -> answer(route, request, loop), loop);
+            if (!admits(route)) {
+                return reopening(route, loop).thenComposeAsync(_ -> answer(route, request, loop), loop);
             }
             current = router.successorOf(route);
             unanswered++;
@@ -51,6 +55,7 @@ final class Lobby {
     /** Returns once the requests that were let in are answered, or the time is up. */
     synchronized void close(Duration limit) throws InterruptedException {
         isClosed = true;
+        admitsQueries = false;
         long deadlineNs = System.nanoTime() + limit.toNanos();
         while (unanswered > 0 && deadlineNs - System.nanoTime() > 0) {
             NANOSECONDS.timedWait(this, deadlineNs - System.nanoTime());
@@ -60,12 +65,26 @@ final class Lobby {
     synchronized void open(Router next) {
         router = next;
         isClosed = false;
-        List.copyOf(waiting).forEach(turn -> turn.complete(null));
+        letIn();
     }
 
-    private CompletableFuture<Void> reopening(ScheduledExecutorService loop) {
+    /** While it is closed. The old endpoint answers them. */
+    synchronized void admitQueries() {
+        admitsQueries = true;
+        letIn();
+    }
+
+    private boolean admits(ApiRoute route) {
+        return !isClosed || (admitsQueries && route.path().equals("/v1/query"));
+    }
+
+    private void letIn() {
+        List.copyOf(Maps.filterValues(waiting, this::admits).keySet()).forEach(turn -> turn.complete(null));
+    }
+
+    private CompletableFuture<Void> reopening(ApiRoute route, ScheduledExecutorService loop) {
         CompletableFuture<Void> turn = new CompletableFuture<>();
-        waiting.add(turn);
+        waiting.put(turn, route);
         Future<?> limit = loop.schedule(
                 () -> turn.completeExceptionally(new ApiError(
                         503, "unavailable", "the peer is checking its rows against a new definition; nothing changed")),

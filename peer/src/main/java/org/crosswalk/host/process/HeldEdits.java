@@ -39,7 +39,7 @@ record HeldEdits(List<Hold> holds) {
         return List.of(
                 new Value.Text(hold.transaction()),
                 new Value.Text(hold.message()),
-                new Value.Text(table.name()),
+                new Value.Text(table.title()),
                 new Value.Text(table.describe(table.key(), entered.key())),
                 entered.column() instanceof Table.Column column ? new Value.Text(column.name()) : Value.NULL,
                 entered.value());

@@ -19,12 +19,16 @@ import org.crosswalk.host.http.Api;
 import org.crosswalk.host.link.Links;
 import org.crosswalk.host.link.Sockets;
 import org.crosswalk.host.rocks.DataFolder;
+import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** A peer with all its parts, running in this process. */
 public final class RunningPeer implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger("peer");
+
+    private static final Duration TO_CATCH_UP = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(100);
 
     private final String name;
     private final Credentials credentials;
@@ -36,8 +40,13 @@ public final class RunningPeer implements AutoCloseable {
     private final Api api;
     private volatile Network network;
 
+    private boolean hasServed;
+
     /** Null while it is paused. */
     private volatile @Nullable Shift shift;
+
+    /** Those of the last shift, until the next has its engine. */
+    private @Nullable SqlTables lastTables;
 
     /** What runs under one definition. */
     private record Shift(Keeper keeper, Thread watcher) {}
@@ -94,17 +103,44 @@ public final class RunningPeer implements AutoCloseable {
         return shift instanceof Shift current && current.keeper().instance().isToBeReopened();
     }
 
-    /** Closes its store. Clients stay connected, and their requests wait. */
-    void pause() throws IOException, InterruptedException {
+    /** Closes its store. Clients stay connected, and their requests wait, but for queries. */
+    synchronized void pause() throws IOException, InterruptedException {
         api.pause();
         endShift();
+        if (lastTables != null && lastTables.catchUp(TO_CATCH_UP)) {
+            api.admitQueries();
+        }
+    }
+
+    private void handOver() throws InterruptedException {
+        if (lastTables != null) {
+            api.pause();
+            closeLastTables();
+        }
+    }
+
+    private synchronized void closeLastTables() {
+        if (lastTables != null) {
+            lastTables.close();
+            lastTables = null;
+        }
+    }
+
+    /** Whether an old row may still break a new constraint. */
+    boolean isRechecking() {
+        return shift instanceof Shift current && current.keeper().instance().isRechecking();
     }
 
     /** Opens its store under a definition that gives it the same addresses. If that fails, it stays paused. */
     synchronized void resume(Network network) throws IOException, InterruptedException {
         Released released = new Released(credentials, FormerNeighbours.of(network, name));
         links.define(network, name);
-        Keeper keeper = new Keeper(network, name, credentials, keyring, released.names(), data, links);
+        Keeper keeper = new Keeper(network, name, credentials, keyring, released.names(), data, links, this::handOver);
+        // A change is in force once the command that makes it returns. A start has no such moment.
+        while (!hasServed && keeper.instance().isRechecking()) {
+            Thread.sleep(POLL);
+        }
+        hasServed = true;
         LentPeople lent = new LentPeople(credentials, keeper, network, name);
         lent.settleSoon();
         api.serve(network, name, keeper);
@@ -134,6 +170,7 @@ public final class RunningPeer implements AutoCloseable {
             shift = null;
             ending.watcher().interrupt();
             ending.watcher().join();
+            lastTables = ending.keeper().instance().tables();
             ending.keeper().stop();
         }
     }
@@ -169,6 +206,7 @@ public final class RunningPeer implements AutoCloseable {
                 sockets;
                 credentialWatch) {
             endShift();
+            closeLastTables();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

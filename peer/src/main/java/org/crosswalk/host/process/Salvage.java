@@ -15,8 +15,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import org.crosswalk.core.boundary.Engine;
+import org.crosswalk.core.boundary.Identity;
+import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.recovery.EnteredValues;
+import org.crosswalk.core.replay.FormerBlanks;
+import org.crosswalk.core.storage.Limits;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Credentials;
@@ -71,8 +75,7 @@ public final class Salvage {
             boolean hasKey = takeNetworkKey(applied.folder(), Credentials.of(work, name));
             original.copyTo(work.resolve("data"), Credentials.of(work, name));
             if (!hasKey) {
-                // It has the rows as they were computed under the lost key.
-                original.copyTablesTo(work.resolve("data"));
+                findFormerBlanks(alone, name, work);
             }
             boolean wasRecovering;
             Network running = alone;
@@ -101,6 +104,19 @@ public final class Salvage {
             }
         }
         return false;
+    }
+
+    /** A first start brings the store up to this release. */
+    private static void findFormerBlanks(Network network, String name, Path work)
+            throws IOException, InterruptedException {
+        RunningPeer.start(work, network, name, work.resolve("data")).close();
+        Credentials credentials = Credentials.of(work, name);
+        Identity identity = new Identity(name, credentials.networkKey(), credentials.peerKey(), true, 0);
+        try (DataFolder copy = DataFolder.open(work.resolve("data"), name);
+                RocksStore store = copy.openStore()) {
+            FormerBlanks.find(new PeerEngine(network.stored(), identity, store, Limits.USUAL).plan(), store);
+            PrivateFiles.deleteAll(copy.tables());
+        }
     }
 
     private static void recover(RunningPeer peer, Network network) throws IOException, InterruptedException {

@@ -158,6 +158,9 @@ public final class Service implements AutoCloseable {
             }
             if (problem.isEmpty()) {
                 network = next;
+                while (!isClosed && peer.isRechecking()) {
+                    wait(RETRY_MS);
+                }
                 return "";
             }
             if (tryToOpen(network, moves).isEmpty()) {

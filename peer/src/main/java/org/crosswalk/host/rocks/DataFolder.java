@@ -171,11 +171,6 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Gives a folder that {@link #copyTo} has made this one's copy for SQL. */
-    public void copyTablesTo(Path other) throws IOException {
-        copyFiles(tables(), other.resolve(TABLES));
-    }
-
     private static void copyFiles(Path from, Path to) throws IOException {
         PrivateFiles.createFolder(to);
         try (Stream<Path> files = Files.list(from)) {

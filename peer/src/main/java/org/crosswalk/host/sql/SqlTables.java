@@ -66,6 +66,16 @@ public final class SqlTables implements AutoCloseable {
         }
     }
 
+    /** Returns whether the copy has all published steps by then. */
+    public boolean catchUp(Duration limit) throws InterruptedException {
+        try {
+            var _ = backlog.awaitCurrent(Deadline.after(limit));
+            return true;
+        } catch (QueryException _) {
+            return false;
+        }
+    }
+
     /** Whether the copy has been being made again for longer than a query waits. */
     public boolean isOverdue() {
         return follower.isOverdue();

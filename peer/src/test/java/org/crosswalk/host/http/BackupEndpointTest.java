@@ -53,7 +53,7 @@ class BackupEndpointTest {
         try (DataFolder data = DataFolder.open(folder.resolve("data"), "north");
                 Sockets sockets = new Sockets()) {
             Links links = Links.start(network, "north", keyring, sockets);
-            Keeper keeper = new Keeper(network, "north", credentials, keyring, Set.of(), data, links);
+            Keeper keeper = new Keeper(network, "north", credentials, keyring, Set.of(), data, links, () -> {});
             try {
                 Reply first = new BackupEndpoint(keeper).answer(GET).get();
                 CompletableFuture<Reply> second = new BackupEndpoint(keeper).answer(GET);
@@ -65,6 +65,7 @@ class BackupEndpointTest {
                 Backups.restore(receive(second.get(), "second.zip"), folder.resolve("second"));
             } finally {
                 keeper.stop();
+                keeper.instance().tables().close();
             }
         }
     }

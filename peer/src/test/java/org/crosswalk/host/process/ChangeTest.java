@@ -73,12 +73,12 @@ class ChangeTest {
     }
 
     @Test
-    void aPreviewNamesKeptRowsThatHaveComeThroughAChangedTable() {
+    void aPreviewNamesNoKeptRowsSinceThoseStay() {
         Network before = network("");
         Network kept = new Network(before.peers(), List.of()).after(before, Edition.stampAfter(5), true);
         Network after = new Network(network("DEFAULT 1").peers(), List.of());
 
-        assertThat(new DefinitionChange(kept, after).reach()).contains("south.exam");
+        assertThat(new DefinitionChange(kept, after).reach()).doesNotContain("south.exam");
     }
 
     private static Network people(String mappings) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South invents the ids of north's courses, and its rows are salvaged. */
 @Timeout(300)
@@ -175,13 +174,12 @@ class SalvageTest {
     @Test
     void alsoIfAllSecretsAreLost() throws Exception {
         fillInAnExaminer();
-        assertThat(site.rows("south", "SELECT * FROM thesis")).isEqualTo("[[1,77]]");
-        site.down();
+        site.kill("north");
+        site.kill("south");
         assertThatItStaysWithoutNetworkKeys();
     }
 
     @Test
-    @ExpectedToFail("that column's placeholders are computed under the network's key")
     void andTheCopyForSqlToo() throws Exception {
         fillInAnExaminer();
         site.down();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -12,6 +13,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.process.NativeLibraries;
+import org.crosswalk.host.process.TestNetwork;
 import org.crosswalk.host.rocks.RocksStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class WrongRowsTest {
     @Test
-    void theUpgradeMendsThemAndKeepsTheOthers(@TempDir Path folder) throws IOException {
+    void theUpgradeMendsThemAndKeepsTheOthers(@TempDir Path folder) throws Exception {
         Site site = EarlierRelease.FORMAT_11.unpackWrong(folder);
         try {
             site.up();
@@ -30,6 +32,16 @@ class WrongRowsTest {
             assertThat(site.rows("south", "SELECT * FROM exam")).isEqualTo("[[2,7]]");
             assertThat(site.rows("west", "SELECT * FROM exam")).isEqualTo("[[2,8]]");
             assertThat(run(0, "history", site.net(), "west", "exam", "id=1")).contains("delete grade 5");
+            for (String peer : List.of("south", "west")) {
+                Path list = site.data().resolve(peer).resolve("changed-by-upgrade.csv");
+                TestNetwork.await(peer + " has listed it", () -> list.toFile().length() > 40);
+                assertThat(Files.readAllLines(list))
+                        .hasSize(2)
+                        .last()
+                        .asString()
+                        .contains("exam,removed", "id = 1, grade = 5");
+            }
+            assertThat(site.data().resolve("north/changed-by-upgrade.csv")).doesNotExist();
         } finally {
             site.down();
         }

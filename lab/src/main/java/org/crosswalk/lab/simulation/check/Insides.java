@@ -29,8 +29,10 @@ public final class Insides implements Checker {
         Set<Tau> unasked = host.network().edition() == null
                 ? Log.withKeptHistory(host.disk())
                 : Log.withoutEdits(host, scene.cluster());
+        Set<Tau> again = Log.enteredAgain(host, scene.cluster());
         return Log.on(host.disk()).keySet().stream()
-                .map(stamp -> new Logged(host.name() + ":" + stamp.clock(), !unasked.contains(stamp)))
+                .map(stamp -> new Logged(
+                        host.name() + ":" + stamp.clock(), !unasked.contains(stamp) && !again.contains(stamp)))
                 .toList();
     }
 

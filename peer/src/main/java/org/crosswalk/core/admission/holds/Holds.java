@@ -3,6 +3,7 @@ package org.crosswalk.core.admission.holds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.admission.Collisions;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
@@ -220,23 +221,31 @@ public final class Holds {
         for (Rel rel : plan.rels) {
             List<Row> page = rel.hasRows ? rows.page(rel, null, PAGE) : List.of();
             for (; !page.isEmpty(); page = rows.page(rel, page.getLast().id, PAGE)) {
-                check(page, faulty);
+                meta.placeholders += check(page, faulty);
             }
         }
+        holdWhatBreaks(faulty);
+    }
+
+    /** Tests these rows again, and settles their faults in one step. */
+    public void holdWhatBreaks(List<Key> faulty) {
         faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
         settle(List.of());
     }
 
-    private void check(List<Row> page, List<Key> faulty) {
+    /** Adds those that break a rule to the faulty, and returns how many placeholders they all show. */
+    public long check(List<Row> page, List<Key> faulty) {
+        long placeholders = 0;
         page.forEach(row -> trial.lookAgain(row).isUntested = true);
         List<TrialRow> items = trial.refresh();
         for (TrialRow item : items) {
-            meta.placeholders += StepMaker.placeholders(item.now());
+            placeholders += StepMaker.placeholders(item.now());
             collisions.review(item.row);
         }
         checks.allFaults(items).forEach(fault -> faulty.add(fault.row().id));
         trial.end();
         rows.trim();
+        return placeholders;
     }
 
     /** Tries some of the holds that a step has left for later, and returns whether there were any. */
@@ -256,6 +265,13 @@ public final class Holds {
     private void settle(List<PendingWrite> writes) {
         trial.observer.uncovered(writes);
         stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? () -> {} : withinAStep()));
+        ChangedByUpgrade list = new ChangedByUpgrade(batch);
+        if (list.takeAnyOf(writes)) {
+            StepMaker.forEachChange(
+                    trial,
+                    (address, before, after) ->
+                            list.add(address.rel().table.name(), RowAddress.values(before), RowAddress.values(after)));
+        }
         trial.observer.shown();
         trial.rows().forEach(item -> collisions.review(item.row));
         largeSteps.noteOtherStep(trial.rows());

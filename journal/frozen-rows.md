@@ -1,0 +1,18 @@
+# Kept rows under a rewritten past
+
+**Problem.** `--keep-rows` ends a mapping at its edition, and what it gave is still a function of its source's past. A dropped mapping never was, so a later drop upstream rewrites that past, and so do a rank, a distrust and a default. Testers lost kept rows that way.
+
+| option | |
+|---|---|
+| The target logs all kept rows at the edition | On paper. Its log grows by the mapping's whole history, although most are never threatened. Events do not name their mapping |
+| The target logs the inverse of each rewrite | On paper. The source's next recovery would take those for leftovers, and a sweep cannot tell their mapping |
+| The source logs the difference that it withholds | On paper. A late edit or an upgrade then retracts events that the target never had |
+| **The source logs all that the speaker had sent by that mapping, and sends no more of it** | Chosen. A resend and a recovery use the record in place of the timeline, and a put-back sends the difference of the two |
+
+A speaker is frozen only if a wave that rewrites the past would change a key or a value. A new cycle changes only provenance, and must get through, or a kept copy would support its own original.
+
+It is not frozen while the difference may hold an edit that was still to be sent: one whose job is unfinished, or anything that a repair adds. Half of that transaction would stay behind.
+
+**Costs.** The source's log grows by the history of the threatened rows. An edit from before the edition that arrives after the freeze no longer reaches that row. The sequential judge takes the records from the logs as input, as it does kept corrections.
+
+**Open.** A source that first hears of the drop while it recovers from a lost disk has nothing to freeze, and takes the rows back.
