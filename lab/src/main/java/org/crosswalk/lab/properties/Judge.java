@@ -1,5 +1,6 @@
 package org.crosswalk.lab.properties;
 
+import java.util.Collections;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -42,9 +43,11 @@ final class Judge {
             nothingComesBack();
             turn.cells().filter(cell -> !move.names(cell)).forEach(this::hasSource);
             turn.lastingCells()
-                    .filter(cell -> !move.names(cell) && !turn.deleted().contains(cell.row()))
+                    .filter(cell -> !move.names(cell) )
                     .forEach(cell -> {
-                        if (turn.keeps(cell)) {
+                        if (turn.deleted().contains(cell.row())) {
+ isTheOthers(cell);
+ } else if (turn.keeps(cell)) {
                             needNotChange(cell);
                         } else {
                             mayChange(cell);
@@ -82,6 +85,17 @@ final class Judge {
                 && values.size() > row.table().columns().size()
                 && !values.getLast().isReal()
                 && turn.implied().reachedFrom(others).contains(row);
+    }
+
+    /** A row that survives its delete has lost all that its insert here had typed, and nothing that was typed elsewhere. */
+    private void isTheOthers(RowName.Cell cell) {
+        Value was = turn.before().value(cell);
+        Value value = turn.after().value(cell);
+        Set<Value> offered = turn.implied().values(cell);
+        boolean isOnlyOwn = value.equals(before.inserted.get(cell))
+                && Collections.frequency(before.typed.values(), value) == 1;
+        requireOf(cell, value.isReal() ? offered.contains(value) && !isOnlyOwn : offered.isEmpty(), "a survivor has what the others give");
+        requireOf(cell, turn.keeps(cell) || !was.isReal() || before.typed.containsEntry(cell, was), "a survivor loses only its own values");
     }
 
     private void impliedRowsShow() {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.properties;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -20,7 +21,9 @@ final class Ledger {
     /** All that was typed into each cell. */
     final SetMultimap<RowName.Cell, Value> typed = LinkedHashMultimap.create();
 
-    /** All that each cell has shown while its row has lasted. */
+    /** What the last insert of its row has typed there. */
+ final Map<RowName.Cell, Value> inserted = new HashMap<>();
+ /** All that each cell has shown while its row has lasted. */
     final SetMultimap<RowName.Cell, Value> shown = LinkedHashMultimap.create();
 
     /** The cells that show what was last typed into them, with no break. */
@@ -37,16 +40,23 @@ final class Ledger {
 
     /** A ledger is not changed once it is made, so an undo can go back to the one before. */
     Ledger after(Turn turn) {
-        Ledger next = new Ledger();
-        next.own.addAll(own);
-        next.hidden.addAll(hidden);
-        next.typed.putAll(typed);
-        next.shown.putAll(shown);
-        next.standing.addAll(standing);
-        next.corrected.addAll(corrected);
-        next.correctedAtHome.addAll(correctedAtHome);
-        next.changedBy.putAll(changedBy);
+        Ledger next = renamed(row -> row);
         next.note(turn);
+        return next;
+    }
+
+    Ledger renamed(UnaryOperator<RowName> name) {
+        UnaryOperator<RowName.Cell> place = cell -> name.apply(cell.row()).cell(cell.column());
+        Ledger next = new Ledger();
+        own.stream().map(name).forEach(next.own::add);
+        hidden.stream().map(name).forEach(next.hidden::add);
+        typed.forEach((cell, value) -> next.typed.put(place.apply(cell), value));
+        inserted.forEach((cell, value) -> next.inserted.put(place.apply(cell), value));
+        shown.forEach((cell, value) -> next.shown.put(place.apply(cell), value));
+        standing.stream().map(place).forEach(next.standing::add);
+        corrected.stream().map(place).forEach(next.corrected::add);
+        correctedAtHome.stream().map(place).forEach(next.correctedAtHome::add);
+        changedBy.forEach((cell, row) -> next.changedBy.put(place.apply(cell), name.apply(row)));
         return next;
     }
 
@@ -54,6 +64,7 @@ final class Ledger {
         Move move = turn.move();
         if (move.kind() == Move.Kind.INSERT) {
             own.add(move.row());
+ move.cells().forEach((column, value) -> inserted.put(move.row().cell(column), value));
         }
         own.removeIf(row -> !turn.after().has(row) || turn.deleted().contains(row));
         hidden.addAll(turn.deleted());

@@ -11,8 +11,9 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         INSERT,
         UPDATE,
         DELETE,
-        UNDO
-    }
+ UNDO,
+ /** See {@link Renaming}. */
+ RENAME }
 
     boolean names(RowName.Cell cell) {
         return row.equals(cell.row()) && cells.containsKey(cell.column());
@@ -39,6 +40,12 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         return kind == Kind.DELETE || clears();
     }
 
+    /** Whether it means the same in the transaction of an earlier move. What is entered and taken away at once replaces nothing elsewhere. */
+    boolean mayFollowAtOnce(Move earlier) {
+        return kind != Kind.UNDO && earlier.kind != Kind.UNDO && row.peer().equals(earlier.row.peer())
+                && (!takesAway() || earlier.kind == Kind.RENAME || earlier.takesAway());
+    }
+
     /** Whether it is a valid edit of these tables that changes them. */
     boolean fits(Reading reading) {
         for (Table.ForeignKey key : row.table().foreignKeys()) {
@@ -50,7 +57,7 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         List<Value> now = reading.rows().get(row);
         return switch (kind) {
             case INSERT -> now == null;
-            case UPDATE ->
+            case UPDATE, RENAME ->
                 now != null
                         && cells.entrySet().stream()
                                 .noneMatch(cell -> now.get(cell.getKey()).equals(cell.getValue()));

@@ -1,5 +1,9 @@
 package org.crosswalk.lab.properties;
 
+import java.util.ArrayList;
+import org.crosswalk.lab.sim.Constraints;
+import java.util.Objects;
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -19,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Play {
     private record Undoable(Move move, String transaction, Reading before, Ledger ledger) {}
 
+    /** The moves of one peer that one transaction could make, and what they have left when they were made apart. */
+    record Run(List<Move> moves, Reading after) {}
+
+    private final List<Run> runs = new ArrayList<>();
+    private final Tracers tracers = new Tracers();
     private final Network network;
     private final Cluster cluster;
     private final Transcript transcript = new Transcript();
@@ -58,15 +67,66 @@ final class Play {
             if (last != null) {
                 undo(last);
             }
-        } else if (move.fits(reading)) {
+        } else if (move.fits(reading) && (move.kind() != Move.Kind.RENAME || Renaming.of(move).isTheOrigins(reading, ledger))) {
             Reading before = reading;
-            Ledger old = ledger;
-            last = new Undoable(move, commit(move.row().peer(), edit(move)), before, old);
-            Turn turn = new Turn(network, move, before, reading);
-            ledger = old.after(turn);
-            Judge judge = new Judge(network, turn, old, ledger);
-            judgedInFull += judge.isJudgedInFull() ? 1 : 0;
-            judge.judge();
+            last = new Undoable(move, commit(List.of(move)), before, ledger);
+            runs.add(new Run(List.of(move), reading));
+            if (Tracers.areIn(network)) {
+                tracers.note(move, before);
+                tracers.judge(reading);
+            }
+            if (move.kind() == Move.Kind.RENAME) {
+                judge(Renaming.of(move), before);
+            } else {
+                judge(new Turn(network, move, before, reading));
+            }
+        }
+    }
+
+    private void judge(Turn turn) {
+        Ledger old = ledger;
+        ledger = old.after(turn);
+        Judge judge = new Judge(network, turn, old, ledger);
+        judgedInFull += judge.isJudgedInFull() ? 1 : 0;
+        judge.judge();
+    }
+
+    private void judge(Renaming renaming, Reading before) {
+        ledger = ledger.renamed(renaming::of);
+        judgedInFull++;
+        requireRows(renaming.of(before), "a new name changes nothing else");
+    }
+
+    /** What has been played, in as few transactions as mean the same. It ends before the first hold, which is for a whole transaction. */
+    List<Run> joinedRuns() {
+        List<Run> joined = new ArrayList<>();
+        for (int i = 0; i < runs.size() && !runs.get(i).after.hasHolds(); i++) {
+            List<Move> moves = new ArrayList<>(runs.get(i).moves);
+            boolean isUndone = i + 1 < runs.size() && runs.get(i + 1).moves.getFirst().kind() == Move.Kind.UNDO;
+            if (i > 0 && !isUndone && joined.getLast().moves.stream().allMatch(moves.getFirst()::mayFollowAtOnce)) {
+                moves.addAll(0, joined.removeLast().moves);
+            }
+            joined.add(new Run(moves, runs.get(i).after));
+        }
+        return joined;
+    }
+
+    void repeat(Run run) {
+        Move first = run.moves.getFirst();
+        if (first.kind() == Move.Kind.UNDO) {
+            make(first);
+        } else {
+            Reading before = reading;
+            last = new Undoable(first, commit(run.moves), before, ledger);
+        }
+        requireRows(run.after.rows(), "several edits end as they do apart");
+    }
+
+    private void requireRows(Map<RowName, List<Value>> expected, String property) {
+        for (RowName row : Sets.union(expected.keySet(), reading.rows().keySet())) {
+            if (!Objects.equals(expected.get(row), reading.rows().get(row))) {
+                throw new Broken(property, row + " should be " + (expected.get(row) instanceof List<Value> values ? Constraints.text(values) : "absent"));
+            }
         }
     }
 
@@ -79,17 +139,20 @@ final class Play {
         if (edit.before().hasHolds() || (mayBeAccepted && edit.move().takesAway())) {
             return;
         }
-        commit(peer, new Edit.Undo(edit.transaction(), null, List.of()));
+        commit(peer, List.of(new Edit.Undo(edit.transaction(), null, List.of())));
+ runs.add(new Run(List.of(new Move(Move.Kind.UNDO, edit.move().row(), Map.of())), reading));
         ledger = edit.ledger();
         judgedInFull++;
-        if (!reading.rows().equals(edit.before().rows())) {
-            throw new Broken("an undo brings back the tables", "they differ from those before the edit");
-        }
+        requireRows(edit.before().rows(), "an undo brings back the tables");
     }
 
-    private String commit(String peer, Edit edit) {
-        transcript.add(peer, edit, reading);
-        Outcome outcome = cluster.commit(peer, null, List.of(edit));
+    private String commit(List<Move> moves) {
+        return commit(moves.getFirst().row().peer(), new Speller(network, reading).spell(moves));
+    }
+
+    private String commit(String peer, List<Edit> edits) {
+        transcript.add(peer, edits, reading);
+        Outcome outcome = cluster.commit(peer, null, edits);
         if (!(outcome instanceof Outcome.Committed answer)) {
             throw new Broken("a valid edit is taken", outcome.toString());
         }
@@ -99,27 +162,5 @@ final class Play {
         return answer.transaction();
     }
 
-    private Edit edit(Move move) {
-        Table table = move.row().table();
-        Map<Integer, Value> cells = new TreeMap<>();
-        new TreeMap<>(move.cells())
-                .forEach((column, value) -> cells.put(column % table.columns().size(), value));
-        for (Table.ForeignKey key : table.foreignKeys()) {
-            cells.computeIfPresent(
-                    key.columns().getFirst(),
-                    (_, value) -> key(requireNonNull(reading.parent(move.row().peer(), key, value)))
-                            .getFirst());
-        }
-        return switch (move.kind()) {
-            case INSERT -> new Edit.Insert(table, cells);
-            case UPDATE -> new Edit.Update(table, key(move.row()), cells);
-            default -> new Edit.Delete(table, key(move.row()));
-        };
-    }
-
-    private List<Value> key(RowName row) {
-        return row.table().key().stream()
-                .map(requireNonNull(reading.actual().get(row))::get)
-                .toList();
-    }
+    
 }

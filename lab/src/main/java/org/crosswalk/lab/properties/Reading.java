@@ -47,7 +47,7 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
         for (Table.ForeignKey key : table.foreignKeys()) {
             Table parent = requireNonNull(tables.peer().tables().get(key.parent()));
             int column = key.columns().getFirst();
-            if (RowName.hasSurrogate(parent)) {
+            if (RowName.hasSurrogate(parent) && key.parentColumns().equals(parent.key())) {
                 List<Value> parentRow = requireNonNull(tables.rows(key.parent()).get(List.of(row.get(column))));
                 plain.set(column, parentRow.get(RowName.codeColumn(parent)));
             }

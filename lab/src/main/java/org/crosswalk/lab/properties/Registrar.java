@@ -19,14 +19,27 @@ import org.crosswalk.model.value.Value;
 final class Registrar {
     private final Network network;
     private final SplittableRandom random;
-    private int typed;
+    private final boolean hasTracers;
+ private int typed;
+ private String lastPeer = "";
 
     Registrar(Network network, SplittableRandom random) {
         this.network = network;
         this.random = random;
+ hasTracers = Tracers.areIn(network);
     }
 
+    /** With tracers, rows are also renamed, and a peer often goes on. */
     Move next(Reading reading) {
+        Move move = draw(reading);
+        for (int tries = 0; hasTracers && tries < 2 && !move.row().peer().equals(lastPeer); tries++) {
+            move = draw(reading);
+        }
+        lastPeer = move.row().peer();
+        return move;
+    }
+
+    private Move draw(Reading reading) {
         while (true) {
             int dice = random.nextInt(100);
             List<RowName> rows = List.copyOf(reading.rows().keySet());
@@ -57,6 +70,9 @@ final class Registrar {
 
     private Move edit(RowName row, int dice) {
         Table table = row.table();
+        if (hasTracers && dice >= 82) {
+            return new Move(Move.Kind.RENAME, row, Map.of(pick(RowName.naming(table)), new Value.Text(pick(List.of("A", "B", "C")))));
+        }
         if (dice < 45) {
             return new Move(Move.Kind.UNDO, row, Map.of());
         }
@@ -69,7 +85,7 @@ final class Registrar {
         }
         List<Integer> others = IntStream.range(0, table.columns().size())
                 .filter(next -> !table.key().contains(next)
-                        && !(RowName.hasSurrogate(table) && next == RowName.codeColumn(table)))
+                        && !RowName.naming(table).contains(next) && next != table.position(Tracers.COLUMN))
                 .boxed()
                 .toList();
         if (others.isEmpty()) {
@@ -90,10 +106,10 @@ final class Registrar {
             return isText ? new Value.Text(pick(List.of("A", "B"))) : new Value.Int(1 + random.nextInt(2));
         }
         int dice = random.nextInt(100);
-        if (dice < 15) {
+        if (dice < 15 && !column.name().equals(Tracers.COLUMN)) {
             return Value.NULL;
         }
-        int serial = dice < 30 && typed > 0 ? 1 + random.nextInt(typed) : ++typed;
+        int serial = dice < 30 && typed > 0 && !hasTracers ? 1 + random.nextInt(typed) : ++typed;
         return isText ? new Value.Text("t" + serial) : new Value.Int(serial * 37L % 101 + 101L * serial);
     }
 

@@ -18,10 +18,10 @@ record RowName(String peer, Table table, List<Value> key) {
     }
 
     static RowName of(String peer, Table table, List<Value> row) {
-        return new RowName(peer, table, table.key().stream().map(row::get).toList());
+        return new RowName(peer, table, naming(table).stream().map(row::get).toList());
     }
 
-    /** In these networks, a table with a {@code UNIQUE} column has a surrogate id as its first column, and that is its code. */
+    /** In these networks, a table with a {@code UNIQUE} rule has a surrogate id as its first column. */
     static boolean hasSurrogate(Table table) {
         return !table.uniques().isEmpty();
     }
@@ -30,12 +30,22 @@ record RowName(String peer, Table table, List<Value> key) {
         return table.uniques().getFirst().getFirst();
     }
 
+    /** The columns that say who a row is. */
+    static List<Integer> naming(Table table) {
+        return hasSurrogate(table) ? table.uniques().getFirst() : table.key();
+    }
+
+    /** Whether the other has this name, perhaps at another peer. */
+    boolean isNamesakeOf(RowName other) {
+        return table.name().equals(other.table.name()) && key.equals(other.key);
+    }
+
     Cell cell(int column) {
         return new Cell(this, column);
     }
 
     @Override
     public String toString() {
-        return peer + "." + table.describe(table.key(), key);
+        return peer + "." + table.describe(naming(table), key);
     }
 }

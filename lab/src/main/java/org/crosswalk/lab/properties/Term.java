@@ -50,11 +50,11 @@ public final class Term {
         Registrar registrar = new Registrar(network, random);
         List<Move> moves = new ArrayList<>();
         try {
-            while (moves.size() < MOVES) {
+            while (moves.size() < (Tracers.areIn(network) ? 2 * MOVES : MOVES)) {
                 moves.add(registrar.next(play.reading()));
                 play.make(moves.getLast());
             }
-            return new Result(play.made(), play.judgedInFull(), null);
+            return new Result(play.made(), play.judgedInFull(), joinedFailure(play) instanceof Failure failure ? shrink(moves, failure) : null);
         } catch (Broken broken) {
             return new Result(play.made(), play.judgedInFull(), shrink(moves, failure(play, broken)));
         }
@@ -64,16 +64,35 @@ public final class Term {
         for (int i = moves.size() - 2; i >= 0; i--) {
             List<Move> fewer = new ArrayList<>(moves);
             fewer.remove(i);
-            Play play = new Play(network, seed);
-            try {
-                fewer.forEach(play::make);
-            } catch (Broken broken) {
-                if (broken.property.equals(failure.property())) {
-                    return shrink(fewer, failure(play, broken));
-                }
+            if (failure(fewer) instanceof Failure shorter && shorter.property().equals(failure.property())) {
+                return shrink(fewer, shorter);
             }
         }
         return failure;
+    }
+
+    private @Nullable Failure failure(List<Move> moves) {
+        Play play = new Play(network, seed);
+        try {
+            moves.forEach(play::make);
+        } catch (Broken broken) {
+            return failure(play, broken);
+        }
+        return joinedFailure(play);
+    }
+
+    /** With tracers, the same moves are made once more, several in a transaction. */
+    private @Nullable Failure joinedFailure(Play apart) {
+        if (!Tracers.areIn(network)) {
+            return null;
+        }
+        Play joined = new Play(network, seed);
+        try {
+            apart.joinedRuns().forEach(joined::repeat);
+            return null;
+        } catch (Broken broken) {
+            return failure(joined, broken);
+        }
     }
 
     private Failure failure(Play play, Broken broken) {

@@ -17,15 +17,10 @@ final class Transcript {
     private final List<Value> placeholders = new ArrayList<>();
     private int commits;
 
-    void add(String peer, Edit edit, Reading before) {
+    void add(String peer, List<Edit> edits, Reading before) {
         int known = placeholders.size();
-        String sentence = switch (edit) {
-            case Edit.Insert(Table table, var cells) -> commit("insert", table, cells(table, cells));
-            case Edit.Update(Table table, var key, var cells) ->
-                commit("update", table, tuple(key) + " set " + cells(table, cells));
-            case Edit.Delete(Table table, var key, var _) -> commit("delete", table, tuple(key));
-            default -> "undoes e" + commits;
-        };
+        String sentence = edits.getFirst() instanceof Edit.Undo ? "undoes e" + commits
+                : "commits e" + ++commits + ": " + edits.stream().map(this::phrase).collect(joining("; "));
         if (placeholders.size() > known) {
             shown(before, peer).toList().forEach(lines::add);
         }
@@ -53,8 +48,13 @@ final class Transcript {
                         .collect(joining(" ", peer + " shows " + table + ": ", "")));
     }
 
-    private String commit(String verb, Table table, String rest) {
-        return "commits e%d: %s %s %s".formatted(++commits, verb, table.name(), rest);
+    private String phrase(Edit edit) {
+        return switch (edit) {
+            case Edit.Insert(Table table, var cells) -> "insert " + table.name() + " " + cells(table, cells);
+            case Edit.Update(Table table, var key, var cells) -> "update " + table.name() + " " + tuple(key) + " set " + cells(table, cells);
+            case Edit.Delete(Table table, var key, var _) -> "delete " + table.name() + " " + tuple(key);
+            default -> throw new IllegalArgumentException(edit.toString());
+        };
     }
 
     private String cells(Table table, Map<Integer, Value> cells) {
