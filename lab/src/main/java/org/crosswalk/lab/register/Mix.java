@@ -11,7 +11,9 @@ enum Mix {
     /** A student or a course is renamed although other peers have entered exams for it. */
     CASCADES,
     /** A campus whose exams have ids moves those of others. */
-    MOVES;
+    MOVES,
+ /** Where deletes are accepted, a campus gives new keys to the rows of others. */
+ TAKEOVERS;
 
     boolean has(Mix other) {
         return compareTo(other) >= 0;

@@ -83,6 +83,10 @@ final class Model {
         if (act.verb() == Act.Verb.ENTER) {
             return act.row().kind() != Kind.STUDENT || !consortium.seesOnlyVisitors(peer);
         }
+        if (takesOver(peer, act)) {
+            // While its origin is away, a third peer rightly has a row under both keys.
+            return consortium.policy() == Consortium.Policy.ACCEPT_DELETES && (offline == null || offline.equals(peer));
+        }
         boolean isAccepted = consortium.policy() == Consortium.Policy.ACCEPT_DELETES && offline == null;
         boolean isOwn = whole.row(act.row()).author().equals(peer);
         List<String> others = whole.childrenOf(act.row())
@@ -118,12 +122,18 @@ final class Model {
         };
     }
 
+    /** A new key for another peer's row is a delete and an insert. */
+    private boolean takesOver(String peer, Act act) {
+        return act.verb() == Act.Verb.RENAME && !consortium.shape(peer).hasId(act.row().kind()) && !whole.row(act.row()).author().equals(peer);
+    }
+
     /** Only if it {@link #allows} that. */
     void take(String peer, Act act) {
         tracers++;
         int tracer = act.verb() == Act.Verb.SET ? shownAt(peer).row(act.row()).tracer() : tracers;
-        UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
-                ? register.after(act, peer, tracer)
+        boolean takesOver = takesOver(peer, act);
+UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
+                ? register.after(act, peer, tracer).enteredBy(peer, row -> takesOver && row.isOrIsUnder(act.to()) && !consortium.shape(peer).hasId(row.kind()))
                 : register.nameOf(tracer) instanceof Name name
                         ? register.after(new Act(Act.Verb.SET, name, act.cells()), peer, tracer)
                         : register;

@@ -23,7 +23,7 @@ public final class OneDatabaseCommand implements Callable<Integer> {
     private List<Path> files = new ArrayList<>();
 
     @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
-    private Mix mix = Mix.MOVES;
+    private Mix mix = Mix.TAKEOVERS;
 
     @Option(names = "--judge", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private Judge judge = Judge.ONE_DATABASE;

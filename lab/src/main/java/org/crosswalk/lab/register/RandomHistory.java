@@ -134,7 +134,7 @@ final class RandomHistory {
         return switch (act.verb()) {
             case RENAME ->
                 !shown.row(act.row()).author().equals(peer)
-                        ? Mix.MOVES
+                        ? consortium.shape(peer).hasId(act.row().kind()) ? Mix.MOVES : Mix.TAKEOVERS
                         : shown.childrenOf(act.row())
                                         .allMatch(child -> child.author().equals(peer))
                                 ? Mix.KEYS

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.register;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -80,5 +81,10 @@ record Register(Map<Name, Row> rows) {
                 rows,
                 name -> name.kind() == Kind.COURSE
                         || row(Name.parse(Kind.STUDENT, name.codes().getFirst())).isEnrolled)));
+    }
+
+    /** With another author for some rows. */
+    Register enteredBy(String author, Predicate<Name> test) {
+        return new Register(new LinkedHashMap<>(Maps.transformEntries(rows, (name, row) -> test.test(name) ? new Row(row.tracer, author, row.cells, row.isEnrolled, true) : row)));
     }
 }
