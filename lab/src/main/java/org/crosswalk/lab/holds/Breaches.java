@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.lab.sequential.Snapshot;
@@ -34,16 +33,16 @@ final class Breaches {
         Constraints.breaches(reading.tables()).forEach(breach -> all.add(fault(breach)));
         Snapshot now = reading.shown().now();
         now.rows().forEach(row -> addFaultsOfUnknowns(row, now, all));
-        now.rows().forEach(row -> addPassedKeys(row, now, all));
+        now.rows().forEach(row -> addPassedKeys(row, all));
         Optional<Fault.Kind> first = all.stream().map(Fault::kind).min(Comparator.naturalOrder());
         return all.stream()
                 .filter(fault -> first.equals(Optional.of(fault.kind())))
                 .toList();
     }
 
-    private void addPassedKeys(Image row, Snapshot now, List<Fault> all) {
-        PassedKeys passed = new PassedKeys(now.tables(), reading.whole().now());
-        if (row.rel().table.foreignKeys().stream().anyMatch(reference -> passed.hasChangedHands(row, reference))) {
+    private void addPassedKeys(Image row, List<Fault> all) {
+
+        if (row.rel().table.foreignKeys().stream().anyMatch(reference -> new Foundlings(reading).has(row, reference))) {
             all.add(new Fault(
                     Fault.Kind.FOREIGN_KEY,
                     Constraints.text(List.of(row.values())) + " would pass to another parent",

@@ -1,9 +1,9 @@
 package org.crosswalk.lab.properties;
 
-import java.util.Collections;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.crosswalk.model.network.Network;
@@ -42,17 +42,15 @@ final class Judge {
             ownRowsStay();
             nothingComesBack();
             turn.cells().filter(cell -> !move.names(cell)).forEach(this::hasSource);
-            turn.lastingCells()
-                    .filter(cell -> !move.names(cell) )
-                    .forEach(cell -> {
-                        if (turn.deleted().contains(cell.row())) {
- isTheOthers(cell);
- } else if (turn.keeps(cell)) {
-                            needNotChange(cell);
-                        } else {
-                            mayChange(cell);
-                        }
-                    });
+            turn.lastingCells().filter(cell -> !move.names(cell)).forEach(cell -> {
+                if (turn.deleted().contains(cell.row())) {
+                    isTheOthers(cell);
+                } else if (turn.keeps(cell)) {
+                    needNotChange(cell);
+                } else {
+                    mayChange(cell);
+                }
+            });
         }
     }
 
@@ -92,10 +90,16 @@ final class Judge {
         Value was = turn.before().value(cell);
         Value value = turn.after().value(cell);
         Set<Value> offered = turn.implied().values(cell);
-        boolean isOnlyOwn = value.equals(before.inserted.get(cell))
-                && Collections.frequency(before.typed.values(), value) == 1;
-        requireOf(cell, value.isReal() ? offered.contains(value) && !isOnlyOwn : offered.isEmpty(), "a survivor has what the others give");
-        requireOf(cell, turn.keeps(cell) || !was.isReal() || before.typed.containsEntry(cell, was), "a survivor loses only its own values");
+        boolean isOnlyOwn =
+                value.equals(before.inserted.get(cell)) && Collections.frequency(before.typed.values(), value) == 1;
+        requireOf(
+                cell,
+                value.isReal() ? offered.contains(value) && !isOnlyOwn : offered.isEmpty(),
+                "a survivor has what the others give");
+        requireOf(
+                cell,
+                turn.keeps(cell) || !was.isReal() || before.typed.containsEntry(cell, was),
+                "a survivor loses only its own values");
     }
 
     private void impliedRowsShow() {

@@ -1,6 +1,5 @@
 package org.crosswalk.lab.properties;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.crosswalk.model.value.Value;
 
 /** What the clients have done, as far as it bears on what they may read. */
@@ -22,8 +22,8 @@ final class Ledger {
     final SetMultimap<RowName.Cell, Value> typed = LinkedHashMultimap.create();
 
     /** What the last insert of its row has typed there. */
- final Map<RowName.Cell, Value> inserted = new HashMap<>();
- /** All that each cell has shown while its row has lasted. */
+    final Map<RowName.Cell, Value> inserted = new HashMap<>();
+    /** All that each cell has shown while its row has lasted. */
     final SetMultimap<RowName.Cell, Value> shown = LinkedHashMultimap.create();
 
     /** The cells that show what was last typed into them, with no break. */
@@ -64,7 +64,7 @@ final class Ledger {
         Move move = turn.move();
         if (move.kind() == Move.Kind.INSERT) {
             own.add(move.row());
- move.cells().forEach((column, value) -> inserted.put(move.row().cell(column), value));
+            move.cells().forEach((column, value) -> inserted.put(move.row().cell(column), value));
         }
         own.removeIf(row -> !turn.after().has(row) || turn.deleted().contains(row));
         hidden.addAll(turn.deleted());

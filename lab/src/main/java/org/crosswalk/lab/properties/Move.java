@@ -11,9 +11,10 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         INSERT,
         UPDATE,
         DELETE,
- UNDO,
- /** See {@link Renaming}. */
- RENAME }
+        UNDO,
+        /** See {@link Renaming}. */
+        RENAME
+    }
 
     boolean names(RowName.Cell cell) {
         return row.equals(cell.row()) && cells.containsKey(cell.column());
@@ -42,7 +43,9 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
 
     /** Whether it means the same in the transaction of an earlier move. What is entered and taken away at once replaces nothing elsewhere. */
     boolean mayFollowAtOnce(Move earlier) {
-        return kind != Kind.UNDO && earlier.kind != Kind.UNDO && row.peer().equals(earlier.row.peer())
+        return kind != Kind.UNDO
+                && earlier.kind != Kind.UNDO
+                && row.peer().equals(earlier.row.peer())
                 && (!takesAway() || earlier.kind == Kind.RENAME || earlier.takesAway());
     }
 

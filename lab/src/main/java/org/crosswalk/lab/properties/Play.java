@@ -1,21 +1,17 @@
 package org.crosswalk.lab.properties;
 
-import java.util.ArrayList;
-import org.crosswalk.lab.sim.Constraints;
-import java.util.Objects;
 import com.google.common.collect.Sets;
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
-import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +63,8 @@ final class Play {
             if (last != null) {
                 undo(last);
             }
-        } else if (move.fits(reading) && (move.kind() != Move.Kind.RENAME || Renaming.of(move).isTheOrigins(reading, ledger))) {
+        } else if (move.fits(reading)
+                && (move.kind() != Move.Kind.RENAME || Renaming.of(move).isTheOrigins(reading, ledger))) {
             Reading before = reading;
             last = new Undoable(move, commit(List.of(move)), before, ledger);
             runs.add(new Run(List.of(move), reading));
@@ -102,7 +99,8 @@ final class Play {
         List<Run> joined = new ArrayList<>();
         for (int i = 0; i < runs.size() && !runs.get(i).after.hasHolds(); i++) {
             List<Move> moves = new ArrayList<>(runs.get(i).moves);
-            boolean isUndone = i + 1 < runs.size() && runs.get(i + 1).moves.getFirst().kind() == Move.Kind.UNDO;
+            boolean isUndone =
+                    i + 1 < runs.size() && runs.get(i + 1).moves.getFirst().kind() == Move.Kind.UNDO;
             if (i > 0 && !isUndone && joined.getLast().moves.stream().allMatch(moves.getFirst()::mayFollowAtOnce)) {
                 moves.addAll(0, joined.removeLast().moves);
             }
@@ -125,7 +123,12 @@ final class Play {
     private void requireRows(Map<RowName, List<Value>> expected, String property) {
         for (RowName row : Sets.union(expected.keySet(), reading.rows().keySet())) {
             if (!Objects.equals(expected.get(row), reading.rows().get(row))) {
-                throw new Broken(property, row + " should be " + (expected.get(row) instanceof List<Value> values ? Constraints.text(values) : "absent"));
+                throw new Broken(
+                        property,
+                        row + " should be "
+                                + (expected.get(row) instanceof List<Value> values
+                                        ? Constraints.text(values)
+                                        : "absent"));
             }
         }
     }
@@ -140,7 +143,7 @@ final class Play {
             return;
         }
         commit(peer, List.of(new Edit.Undo(edit.transaction(), null, List.of())));
- runs.add(new Run(List.of(new Move(Move.Kind.UNDO, edit.move().row(), Map.of())), reading));
+        runs.add(new Run(List.of(new Move(Move.Kind.UNDO, edit.move().row(), Map.of())), reading));
         ledger = edit.ledger();
         judgedInFull++;
         requireRows(edit.before().rows(), "an undo brings back the tables");
@@ -161,6 +164,4 @@ final class Play {
         made++;
         return answer.transaction();
     }
-
-    
 }

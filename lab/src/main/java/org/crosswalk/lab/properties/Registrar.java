@@ -20,13 +20,13 @@ final class Registrar {
     private final Network network;
     private final SplittableRandom random;
     private final boolean hasTracers;
- private int typed;
- private String lastPeer = "";
+    private int typed;
+    private String lastPeer = "";
 
     Registrar(Network network, SplittableRandom random) {
         this.network = network;
         this.random = random;
- hasTracers = Tracers.areIn(network);
+        hasTracers = Tracers.areIn(network);
     }
 
     /** With tracers, rows are also renamed, and a peer often goes on. */
@@ -71,7 +71,10 @@ final class Registrar {
     private Move edit(RowName row, int dice) {
         Table table = row.table();
         if (hasTracers && dice >= 82) {
-            return new Move(Move.Kind.RENAME, row, Map.of(pick(RowName.naming(table)), new Value.Text(pick(List.of("A", "B", "C")))));
+            return new Move(
+                    Move.Kind.RENAME,
+                    row,
+                    Map.of(pick(RowName.naming(table)), new Value.Text(pick(List.of("A", "B", "C")))));
         }
         if (dice < 45) {
             return new Move(Move.Kind.UNDO, row, Map.of());
@@ -85,7 +88,8 @@ final class Registrar {
         }
         List<Integer> others = IntStream.range(0, table.columns().size())
                 .filter(next -> !table.key().contains(next)
-                        && !RowName.naming(table).contains(next) && next != table.position(Tracers.COLUMN))
+                        && !RowName.naming(table).contains(next)
+                        && next != table.position(Tracers.COLUMN))
                 .boxed()
                 .toList();
         if (others.isEmpty()) {

@@ -1,13 +1,14 @@
 package org.crosswalk.lab.properties;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Streams;
+import java.util.stream.IntStream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+
 /**
  * A row and its namesakes at all peers get another name, and their children follow. A row that has that name gets theirs. In a
  * network with tracers all peers name a row alike, and every reference is part of a name.
@@ -16,7 +17,8 @@ record Renaming(RowName from, RowName to) {
     static Renaming of(Move move) {
         RowName row = move.row();
         List<Value> key = new ArrayList<>(row.key());
-        move.cells().forEach((column, value) -> key.set(RowName.naming(row.table()).indexOf(column), value));
+        move.cells()
+                .forEach((column, value) -> key.set(RowName.naming(row.table()).indexOf(column), value));
         return new Renaming(row, new RowName(row.peer(), row.table(), key));
     }
 
@@ -32,19 +34,24 @@ record Renaming(RowName from, RowName to) {
     }
 
     private boolean isParentOfTheNewName(RowName row) {
-        return places(to.table(), row.table()).anyMatch(place -> row.key().contains(to.key().get(place)));
+        return places(to.table(), row.table())
+                .anyMatch(place -> row.key().contains(to.key().get(place)));
     }
 
     /** Where in a child's name it refers to a parent. */
     private static IntStream places(Table child, Table parent) {
         return child.foreignKeys().stream()
                 .filter(reference -> reference.parent().equals(parent.name()))
-                .mapToInt(reference -> RowName.naming(child).indexOf(reference.columns().getFirst()));
+                .mapToInt(reference ->
+                        RowName.naming(child).indexOf(reference.columns().getFirst()));
     }
 
     RowName of(RowName row) {
-        List<Value> key = new ArrayList<>(row.table().name().equals(from.table().name()) ? swapped(row.key()) : row.key());
-        places(row.table(), from.table()).forEach(place -> key.set(place, swapped(List.of(key.get(place))).getFirst()));
+        List<Value> key =
+                new ArrayList<>(row.table().name().equals(from.table().name()) ? swapped(row.key()) : row.key());
+        places(row.table(), from.table())
+                .forEach(
+                        place -> key.set(place, swapped(List.of(key.get(place))).getFirst()));
         return new RowName(row.peer(), row.table(), key);
     }
 

@@ -1,18 +1,20 @@
 package org.crosswalk.lab.properties;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.crosswalk.model.api.Edit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.crosswalk.model.network.Network;
-import com.google.common.collect.Streams;
-import org.crosswalk.model.network.Table;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
-import static java.util.Objects.requireNonNull;
+
 /** Spells the moves of one transaction as edits, and keeps up with the ids and names that they give. */
 final class Speller {
     private static final Value SPARE = new Value.Text("SPARE");
@@ -55,7 +57,8 @@ final class Speller {
         List<Integer> naming = RowName.naming(child.table());
         return child.table().foreignKeys().stream()
                 .filter(key -> naming.containsAll(key.columns()))
-                .anyMatch(key -> top.equals(parent(child, key, child.key().get(naming.indexOf(key.columns().getFirst())))));
+                .anyMatch(key -> top.equals(parent(
+                        child, key, child.key().get(naming.indexOf(key.columns().getFirst())))));
     }
 
     private void rename(Move move) {
@@ -66,31 +69,41 @@ final class Speller {
             Move aside = new Move(Move.Kind.RENAME, renaming.to(), Map.of(column, SPARE));
             rename(aside);
             rename(move);
-            rename(new Move(Move.Kind.RENAME, Renaming.of(aside).to(), Map.of(column, row.key().getFirst())));
+            rename(new Move(
+                    Move.Kind.RENAME,
+                    Renaming.of(aside).to(),
+                    Map.of(column, row.key().getFirst())));
         } else {
             edits.add(new Edit.Update(row.table(), key(row), cells(move)));
-            ids = ids.entrySet().stream().collect(Collectors.toMap(id -> renaming.of(id.getKey()), Map.Entry::getValue));
+            ids = ids.entrySet().stream()
+                    .collect(Collectors.toMap(id -> renaming.of(id.getKey()), Map.Entry::getValue));
         }
     }
 
     private Map<Integer, Value> cells(Move move) {
         int width = move.row().table().columns().size();
         Map<Integer, Value> cells = new TreeMap<>();
-        new TreeMap<>(move.cells()).forEach((column, value) -> cells.put(column % width, spelled(move.row(), column, value)));
+        new TreeMap<>(move.cells())
+                .forEach((column, value) -> cells.put(column % width, spelled(move.row(), column, value)));
         return cells;
     }
 
     private List<Value> key(RowName row) {
         return RowName.hasSurrogate(row.table())
                 ? List.of(requireNonNull(ids.get(row)))
-                : Streams.zip(row.table().key().stream(), row.key().stream(), (column, value) -> spelled(row, column, value)).toList();
+                : Streams.zip(
+                                row.table().key().stream(),
+                                row.key().stream(),
+                                (column, value) -> spelled(row, column, value))
+                        .toList();
     }
 
     /** A reference to a parent's key goes by that. */
     private Value spelled(RowName row, int column, Value value) {
         for (Table.ForeignKey key : row.table().foreignKeys()) {
             RowName parent = parent(row, key, value);
-            if (key.columns().contains(column) && key.parentColumns().equals(parent.table().key())) {
+            if (key.columns().contains(column)
+                    && key.parentColumns().equals(parent.table().key())) {
                 return key(parent).getFirst();
             }
         }
@@ -98,6 +111,7 @@ final class Speller {
     }
 
     private RowName parent(RowName child, Table.ForeignKey key, Value code) {
-        return new RowName(child.peer(), requireNonNull(network.peer(child.peer()).tables().get(key.parent())), List.of(code));
+        return new RowName(
+                child.peer(), requireNonNull(network.peer(child.peer()).tables().get(key.parent())), List.of(code));
     }
 }

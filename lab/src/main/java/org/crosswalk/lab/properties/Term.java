@@ -54,7 +54,10 @@ public final class Term {
                 moves.add(registrar.next(play.reading()));
                 play.make(moves.getLast());
             }
-            return new Result(play.made(), play.judgedInFull(), joinedFailure(play) instanceof Failure failure ? shrink(moves, failure) : null);
+            return new Result(
+                    play.made(),
+                    play.judgedInFull(),
+                    joinedFailure(play) instanceof Failure failure ? shrink(moves, failure) : null);
         } catch (Broken broken) {
             return new Result(play.made(), play.judgedInFull(), shrink(moves, failure(play, broken)));
         }

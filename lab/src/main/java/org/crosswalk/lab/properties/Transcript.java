@@ -19,8 +19,10 @@ final class Transcript {
 
     void add(String peer, List<Edit> edits, Reading before) {
         int known = placeholders.size();
-        String sentence = edits.getFirst() instanceof Edit.Undo ? "undoes e" + commits
-                : "commits e" + ++commits + ": " + edits.stream().map(this::phrase).collect(joining("; "));
+        String sentence = edits.getFirst() instanceof Edit.Undo
+                ? "undoes e" + commits
+                : "commits e" + ++commits + ": "
+                        + edits.stream().map(this::phrase).collect(joining("; "));
         if (placeholders.size() > known) {
             shown(before, peer).toList().forEach(lines::add);
         }
@@ -51,7 +53,8 @@ final class Transcript {
     private String phrase(Edit edit) {
         return switch (edit) {
             case Edit.Insert(Table table, var cells) -> "insert " + table.name() + " " + cells(table, cells);
-            case Edit.Update(Table table, var key, var cells) -> "update " + table.name() + " " + tuple(key) + " set " + cells(table, cells);
+            case Edit.Update(Table table, var key, var cells) ->
+                "update " + table.name() + " " + tuple(key) + " set " + cells(table, cells);
             case Edit.Delete(Table table, var key, var _) -> "delete " + table.name() + " " + tuple(key);
             default -> throw new IllegalArgumentException(edit.toString());
         };

@@ -67,9 +67,11 @@ final class Comparison {
         Model before = model.copy();
         Desk desk = campuses.desk(peer);
         List<Edit> edits = new ArrayList<>();
+        boolean takesAway = false;
         for (Act act : acts) {
             if (model.allows(peer, act) && !changesAnothersId(peer, act, desk)) {
                 edits.add(desk.spell(act, model.shownAt(peer), new Value.Int(ids++)));
+                takesAway |= model.takesOver(peer, act);
                 model.take(peer, act);
             }
         }
@@ -78,7 +80,7 @@ final class Comparison {
         }
         Outcome outcome = campuses.commit(peer, edits);
         if (outcome instanceof Outcome.Committed answer) {
-            boolean takesAway = acts.stream()
+            takesAway |= acts.stream()
                     .anyMatch(
                             act -> act.verb() == Act.Verb.DELETE || act.cells().containsValue(Value.NULL));
             undoable.add(new Undoable(peer, answer.transaction(), before, takesAway));

@@ -12,8 +12,8 @@ enum Mix {
     CASCADES,
     /** A campus whose exams have ids moves those of others. */
     MOVES,
- /** Where deletes are accepted, a campus gives new keys to the rows of others. */
- TAKEOVERS;
+    /** Where deletes are accepted, a campus gives new keys to the rows of others. */
+    TAKEOVERS;
 
     boolean has(Mix other) {
         return compareTo(other) >= 0;

@@ -123,8 +123,10 @@ final class Model {
     }
 
     /** A new key for another peer's row is a delete and an insert. */
-    private boolean takesOver(String peer, Act act) {
-        return act.verb() == Act.Verb.RENAME && !consortium.shape(peer).hasId(act.row().kind()) && !whole.row(act.row()).author().equals(peer);
+    boolean takesOver(String peer, Act act) {
+        return act.verb() == Act.Verb.RENAME
+                && !consortium.shape(peer).hasId(act.row().kind())
+                && !whole.row(act.row()).author().equals(peer);
     }
 
     /** Only if it {@link #allows} that. */
@@ -132,8 +134,13 @@ final class Model {
         tracers++;
         int tracer = act.verb() == Act.Verb.SET ? shownAt(peer).row(act.row()).tracer() : tracers;
         boolean takesOver = takesOver(peer, act);
-UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
-                ? register.after(act, peer, tracer).enteredBy(peer, row -> takesOver && row.isOrIsUnder(act.to()) && !consortium.shape(peer).hasId(row.kind()))
+        UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
+                ? register.after(act, peer, tracer)
+                        .enteredBy(
+                                peer,
+                                row -> takesOver
+                                        && row.isOrIsUnder(act.to())
+                                        && !consortium.shape(peer).hasId(row.kind()))
                 : register.nameOf(tracer) instanceof Name name
                         ? register.after(new Act(Act.Verb.SET, name, act.cells()), peer, tracer)
                         : register;

@@ -1,11 +1,11 @@
 package org.crosswalk.lab.register;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +85,8 @@ record Register(Map<Name, Row> rows) {
 
     /** With another author for some rows. */
     Register enteredBy(String author, Predicate<Name> test) {
-        return new Register(new LinkedHashMap<>(Maps.transformEntries(rows, (name, row) -> test.test(name) ? new Row(row.tracer, author, row.cells, row.isEnrolled, true) : row)));
+        return new Register(new LinkedHashMap<>(Maps.transformEntries(
+                rows,
+                (name, row) -> test.test(name) ? new Row(row.tracer, author, row.cells, row.isEnrolled, true) : row)));
     }
 }

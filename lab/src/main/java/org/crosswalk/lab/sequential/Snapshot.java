@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -58,11 +59,19 @@ public final class Snapshot implements World {
 
     /** The live rows of the peer's tables. Keys that stand for the same give one row. */
     public List<Image> rows() {
+        return rows(receiver::isTable);
+    }
+
+    public List<Image> rows(Rel table) {
+        return rows(rel -> rel.index == table.index);
+    }
+
+    private List<Image> rows(Predicate<Rel> isWanted) {
         Tables tables = tables();
         List<Image> rows = new ArrayList<>();
         items.forEach((item, state) -> {
             Rel rel = item.rel();
-            if (receiver.isTable(rel)
+            if (isWanted.test(rel)
                     && state.live(rel) != null
                     && tables.row(rel, item.key()) instanceof Image row
                     && row.parts().getFirst().key().equals(item.key())) {

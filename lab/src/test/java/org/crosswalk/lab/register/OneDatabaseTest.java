@@ -55,7 +55,14 @@ class OneDatabaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ONE_DATABASE, UNDOS", "ONE_DATABASE, KEYS", "ONE_DATABASE, MOVES", "TRACERS, MOVES", "TWINS, MOVES"})
+    @CsvSource({
+        "ONE_DATABASE, UNDOS",
+        "ONE_DATABASE, KEYS",
+        "ONE_DATABASE, MOVES",
+        "ONE_DATABASE, TAKEOVERS",
+        "TRACERS, MOVES",
+        "TWINS, MOVES"
+    })
     void noJudgeObjectsToRandomOnes(Judge judge, Mix mix) {
         assertThat(LongStream.range(0, RANDOM_HISTORIES)
                         .mapToObj(seed -> judge.play(judge.draw(mix, seed), seed))

@@ -2,6 +2,7 @@ package org.crosswalk.core.edit;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -21,6 +22,11 @@ final class Following {
 
     /** The body of an edit that gives these values, by column, to a part of a row. Each part needs one, since the source may still give the row under any key that it has had. */
     static Claim edit(Image row, Image.Piece part, Map<Integer, Value> key, Tau stamp) {
+        return edit(row, part, key, stamp, _ -> false);
+    }
+
+    /** A column that an edit has chosen is corrected. */
+    static Claim edit(Image row, Image.Piece part, Map<Integer, Value> key, Tau stamp, IntPredicate isChosen) {
         Rel rel = row.rel();
         Cell[] cells = new Cell[rel.width];
         key.forEach((column, value) -> cells[column] = new Cell(
@@ -28,7 +34,7 @@ final class Following {
                 rel.keyPlace[column] >= 0 && value.equals(part.key().get(rel.keyPlace[column]))
                         ? Cell.Kind.REPLACED
                         : Cell.Kind.ENTERED,
-                verb(row, column),
+                isChosen.test(column) ? Cell.Verb.CORRECTION : verb(row, column),
                 stamp,
                 stamp,
                 Stamps.of(stamp),

@@ -2,9 +2,11 @@ package org.crosswalk.core.edit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
@@ -12,7 +14,6 @@ import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Binding;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
-import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
@@ -40,6 +41,8 @@ final class OwnEvents {
     private final Tables shown;
     private final Tables all;
     private final Deletion deletion;
+    private final TakeOvers takeOvers;
+    private final Set<Rel> losingRows = new HashSet<>(0);
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
@@ -52,6 +55,7 @@ final class OwnEvents {
         shown = visibility.tables();
         all = new Tables(plan, rows.present());
         deletion = new Deletion(rows, visibility, constraints, shown, all);
+        takeOvers = new TakeOvers(plan, rows, shown);
     }
 
     List<Change> changes() {
@@ -63,8 +67,12 @@ final class OwnEvents {
     }
 
     void log(List<Draft> drafts) {
+        takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
+        drafts.stream()
+                .filter(draft -> draft.isDeleted && draft.rel.isParent)
+                .forEach(draft -> losingRows.add(draft.rel));
         for (Draft draft : drafts) {
             log(draft, mergers.of(draft));
         }
@@ -168,12 +176,16 @@ final class OwnEvents {
                 cells[c] = typedOver(cells[c], draft, met, c);
             }
         }
-        for (Image.Piece part : own != null ? List.of(own) : base.parts()) {
+        for (Image.Piece part : editedParts(base)) {
             edit(draft.rel, part, cells);
         }
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
         }
+    }
+
+    private static List<Image.Piece> editedParts(Image row) {
+        return row.own() instanceof Image.Piece own ? List.of(own) : row.parts();
     }
 
     private void follow(Draft draft, Image base, List<Image> met) {
@@ -189,8 +201,8 @@ final class OwnEvents {
 
     private void pin(Draft draft, Image base) {
         Map<Integer, Value> ids = draft.pinned.stream().boxed().collect(Collectors.toMap(c -> c, c -> draft.values[c]));
-        for (Image.Piece part : base.own() instanceof Image.Piece own ? List.of(own) : base.parts()) {
-            add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, ids, stamp));
+        for (Image.Piece part : editedParts(base)) {
+            add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, ids, stamp, draft.chosen::get));
         }
     }
 
@@ -231,29 +243,6 @@ final class OwnEvents {
                 draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
     }
 
-    /**
-     * An own row that gets a new key is still that row. So is a neighbour's if that drops the old one, whose late edits have no other place.
-     * That is safe only for a row that comes by one route, and of which nothing but the key changes.
-     */
-    private boolean keepsItsBirth(Draft draft, Image row) {
-        Claim support = row.support();
-        return row.own() != null
-                || (row.rel().naming() == null
-                        && support.latest().isSome()
-                        && support.depth() == 1
-                        && !draft.hasTypedAValue()
-                        && shown.row(draft.rel, draft.key()) == null
-                        && rows.get(draft.rel, row.parts().getFirst().key())
-                                        .state()
-                                        .inputs()
-                                        .size()
-                                == 1
-                        && support.homes().stream()
-                                .filter(Home::isOriginal)
-                                .anyMatch(home -> plan.atlas.acceptsDeletes(
-                                        home.table(), support.root().origin(), plan.self)));
-    }
-
     private Cell typedOver(Cell typed, Draft draft, List<Image> met, int column) {
         List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream())
                 .flatMap(row -> row.cells().get(column).stream())
@@ -288,10 +277,12 @@ final class OwnEvents {
         Image.Piece moved = draft.base == null ? null : draft.base.own();
         Life former = moved != null
                 ? moved.life()
-                : draft.base != null && draft.isMoved() && keepsItsBirth(draft, draft.base) ? draft.base.life() : null;
-        Tau birth = former != null ? former.birth() : stamp.inRound(typedKeys.size());
+                : draft.base != null && draft.isMoved() && takeOvers.succeeds(draft.base) ? draft.base.life() : null;
+        Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
         Cell exists = cell(
-                new Value.Bool(true),
+                former != null && !former.identity().equals(Rel.entryOfBirth(birth))
+                        ? former.identity()
+                        : losingRows.contains(rel) ? Claim.EXISTS_BESIDE_A_DELETE : Claim.EXISTS,
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),
@@ -309,7 +300,7 @@ final class OwnEvents {
                         former != null ? Claim.MOVED : 0,
                         Tau.NONE,
                         cells));
-        if (draft.base != null && moved != null) {
+        if (draft.base != null && former != null) {
             clearAgain(draft, draft.base, key, birth);
         }
     }
@@ -353,10 +344,11 @@ final class OwnEvents {
     private @Nullable Cell takenAlong(Draft draft, Image base, int column, Tau saw) {
         Rel rel = draft.rel;
         boolean isOwn = base.own() != null;
+        boolean isSameRow = isOwn || takeOvers.succeeds(base);
         boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
-                .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
+                .filter(cell -> !isSameRow || rel.isName(column) || !cell.hasComeHome())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
@@ -365,8 +357,7 @@ final class OwnEvents {
         Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
         Cell repeated =
                 cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
-        return Seen.asBefore(keepsItsBirth(draft, base) ? repeated.asOldAs(old) : repeated, old)
-                .takenAlong();
+        return Seen.asBefore(isSameRow ? repeated.asOldAs(old) : repeated, old).takenAlong();
     }
 
     /** A NULL that was typed before the move, or with it, goes on hiding what it hid. */
@@ -401,7 +392,7 @@ final class OwnEvents {
         Cell[] typed = new Cell[cleared.length];
         draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
         if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
-            edit(draft.rel, Objects.requireNonNull(base.own()), typed);
+            editedParts(base).forEach(part -> edit(draft.rel, part, typed));
         }
     }
 

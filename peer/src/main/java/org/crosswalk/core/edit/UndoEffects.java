@@ -102,7 +102,7 @@ public final class UndoEffects {
     private void addLaterKeys(Tables tables, Rel rel, List<Value> key, Set<List<Value>> reached) {
         for (Life life : world.state(rel, key).lives(rel)) {
             for (List<Value> other : Iterables.concat(
-                    world.find(rel.byBirth, List.of(Rel.entryOfBirth(life.birth()))), correctedKeys(rel, key, life))) {
+                    world.find(rel.byBirth, List.of(life.identity())), correctedKeys(rel, key, life))) {
                 if (tables.row(rel, other) instanceof Image heir
                         && Stream.concat(heir.parts().stream(), Stream.ofNullable(heir.own()))
                                 .anyMatch(part -> part.key().equals(key))) {

@@ -328,22 +328,14 @@ public final class Undoing {
         for (Life life : change.kind == State.ERASE
                 ? List.<Life>of()
                 : item(change).state().lives(change.rel)) {
-            Tau move = life.left();
-            require(
-                    !life.isDeleted()
-                            || !life.births().has(change.body.birth())
-                            || move.origin() == plan.self
-                            || rows
-                                    .find(
-                                            change.rel.byBirth,
-                                            List.of(Rel.entryOfBirth(life.birth())),
-                                            null,
-                                            Integer.MAX_VALUE)
-                                    .stream()
-                                    .flatMap(heir -> heir.state().inputs().stream())
-                                    .noneMatch(support -> !support.isOwn() && repeats(support.claim(), change)),
-                    () -> plan.name(move) + " has entered " + describe(change)
-                            + " under another key since; edit that row instead");
+            for (Image.Witness heir : life.births().has(change.body.birth())
+                    ? new TakeOvers(plan, rows, shown).of(change.rel, life)
+                    : List.<Image.Witness>of()) {
+                require(
+                        !repeats(heir.claim(), change),
+                        () -> plan.name(heir.claim().root()) + " has entered " + describe(change)
+                                + " under another key since; edit that row instead");
+            }
         }
     }
 
@@ -359,11 +351,9 @@ public final class Undoing {
     }
 
     private boolean repeats(Claim support, Change change) {
-        return support.exists()
-                && support.birth().equals(change.body.birth())
-                && (change.kind == State.START
-                        || Arrays.stream(support.cells())
-                                .anyMatch(cell -> cell != null && cell.age().equals(target) && cell.isInsert()));
+        return change.kind == State.START
+                || Arrays.stream(support.cells())
+                        .anyMatch(cell -> cell != null && cell.age().equals(target) && cell.isInsert());
     }
 
     private void requireNothingSince(Change change, List<Change> taken) {

@@ -21,7 +21,7 @@ import org.crosswalk.model.value.Value;
 
 /** Finds the row that another was, before a transaction gave it its key. */
 final class Moves {
-    private record Birth(Rel rel, Tau stamp) {}
+    private record Birth(Rel rel, Value identity) {}
 
     private final HistorySources sources;
 
@@ -57,7 +57,7 @@ final class Moves {
                 .filter(other -> !other.equals(key))
                 .findFirst();
         Optional<Birth> moved = row.filter(image -> respelled.isEmpty() && mayHaveMoved(image, txn))
-                .map(image -> new Birth(rel, image.life().birth()));
+                .map(image -> new Birth(rel, image.life().identity()));
         return new Search<>() {
             @Override
             public boolean advance() {
@@ -126,7 +126,7 @@ final class Moves {
                 && past.before(txn).image(item.rel, item.key) instanceof Image was
                 && !(past.after(txn).image(item.rel, item.key) instanceof Image is
                         && is.life().birth().equals(was.life().birth()))) {
-            keysLeft.put(new Birth(item.rel, was.life().birth()), was.at(item.rel.key));
+            keysLeft.put(new Birth(item.rel, was.life().identity()), was.at(item.rel.key));
         }
         return true;
     }

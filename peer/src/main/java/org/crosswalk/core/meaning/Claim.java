@@ -65,6 +65,9 @@ public record Claim(
     /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
     public static final int STILL_SEEN = 2048;
 
+    /** The values of an inserted row's support. It has the second if its transaction also deletes a row of its table, unless that is of format 13 or earlier. */
+    public static final Value EXISTS = new Value.Bool(true), EXISTS_BESIDE_A_DELETE = new Value.Bool(false);
+
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
     public static Claim patch(Tau birth, int flags, Cell[] cells) {
@@ -84,6 +87,14 @@ public record Claim(
 
     public boolean exists() {
         return support != null;
+    }
+
+    /**
+     * Who the row is under all its keys, as an entry of {@link Rel#byBirth}. A peer that gives another's row a new key enters one with a birth
+     * of its own, whose support has the first one's identity as its value.
+     */
+    public Value identity() {
+        return support != null && support.content() instanceof Value.Int taken ? taken : Rel.entryOfBirth(birth);
     }
 
     /** The transaction that entered the row. */

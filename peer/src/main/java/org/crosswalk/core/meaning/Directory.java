@@ -147,9 +147,17 @@ final class Directory {
     private boolean isLeaving(Image row) {
         return row.parts().stream()
                 .filter(part -> part.life().isLive())
-                .anyMatch(part -> world.state(rel, part.key()).hasDeparted(part.life().birth)
+                .anyMatch(part -> (world.state(rel, part.key()).hasDeparted(part.life().birth)
+                                || hasComeElsewhere(part))
                         && part.life().statements.stream()
                                 .allMatch(support -> support.claim().birth().equals(part.life().birth)));
+    }
+
+    private boolean hasComeElsewhere(Image.Piece part) {
+        return rel.hasOneRowForABirth
+                && names.listedAs(part.life().identity())
+                        .anyMatch(heir ->
+                                heir.life().isMoved() && heir.life().since.isAfter(part.life().since));
     }
 
     /** Whether a row was another than this id's for as long as that lived, and has only taken over its name. */

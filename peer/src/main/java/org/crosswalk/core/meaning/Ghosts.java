@@ -70,7 +70,9 @@ final class Ghosts {
         if (then.row(rel, speaker.key, true) instanceof Image row
                 && tables.current(row) instanceof Image former
                 && asItsHeirHasIt(tables, former) instanceof Image current) {
-            Image last = then.resolved(lessUndone(row, current));
+            Image last = then.resolved(lessUndone(row, current)
+                    .less((column, cell) -> former.cells().get(column).contains(cell)
+                            && !current.cells().get(column).contains(cell)));
             speaker.rules
                     .joins(last, isLocal, then)
                     .forEach(join -> recall(tables, then, then, join, last, last.life()));

@@ -55,7 +55,7 @@ final class IdChoice {
                 instanceof Image.Piece earlier) {
             return earlier;
         }
-        List<Image.Piece> leaving = names.withBirth(life.birth)
+        List<Image.Piece> leaving = names.listedAs(life.identity())
                 .filter(other -> !other.key().equals(List.of(code))
                         && world.before(txn).state(rel, other.key()).live(rel) instanceof Life was
                         && (world.state(rel, other.key()).hasDeparted(was.birth)
@@ -82,7 +82,7 @@ final class IdChoice {
     /** Whether this row has gone on under another code in this transaction. */
     private boolean hasMovedAway(@Nullable Life life) {
         return life != null
-                && names.withBirth(life.birth)
+                && names.listedAs(life.identity())
                         .anyMatch(next -> next.life().since.equals(txn)
                                 && next.life().isMoved()
                                 && new Succession(world, rel).predecessor(next, txn) instanceof Image.Piece earlier

@@ -76,6 +76,21 @@ public final class Life {
                                         other.claim().root().equals(own.claim().root())));
     }
 
+    /** See {@link Claim#identity}. */
+    public Value identity() {
+        for (int i = 0; i < statements.size(); i++) {
+            if (statements.get(i).claim().birth().equals(birth)) {
+                return statements.get(i).claim().identity();
+            }
+        }
+        return Rel.entryOfBirth(birth);
+    }
+
+    /** Whether the two are one row, perhaps under two keys. */
+    public boolean isSameRow(Life other) {
+        return birth.equals(other.birth) || identity().equals(other.identity());
+    }
+
     boolean isMoved() {
         for (int i = 0; i < statements.size(); i++) {
             if (isMoved(statements.get(i))) {

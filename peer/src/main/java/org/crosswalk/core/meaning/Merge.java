@@ -102,11 +102,12 @@ final class Merge {
             }
             for (Claim patch : part.life().patches) {
                 Cell said = patch.cell(column);
-                if (said != null
-                        && (!patch.is(Claim.LATE)
-                                || countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column)))) {
-                    hear(rel, said, cells);
+                while (said != null
+                        && patch.is(Claim.LATE)
+                        && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
+                    said = said.next();
                 }
+                hear(rel, said, cells);
             }
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {

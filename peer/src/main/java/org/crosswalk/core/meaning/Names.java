@@ -67,8 +67,15 @@ record Names(Tables now, Rel rel) {
     }
 
     Stream<Image.Piece> withBirth(Tau birth) {
-        return now.world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
-                .flatMap(key -> now.world.state(rel, key).live(rel) instanceof Life life && life.birth.equals(birth)
+        return listedAs(Rel.entryOfBirth(birth));
+    }
+
+    /** The live rows with this birth or identity. */
+    Stream<Image.Piece> listedAs(Value entry) {
+        return now.world.find(rel.byBirth, List.of(entry)).stream()
+                .flatMap(key -> now.world.state(rel, key).live(rel) instanceof Life life
+                                && (life.identity().equals(entry)
+                                        || Rel.entryOfBirth(life.birth).equals(entry))
                         ? Stream.of(new Image.Piece(key, life))
                         : Stream.empty())
                 .toList()

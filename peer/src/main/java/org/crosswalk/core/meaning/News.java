@@ -151,6 +151,11 @@ final class News {
                             || !Unknown.usual(to.key()
                                             .get(target.atom.table().key().indexOf(column)))
                                     .equals(Unknown.usual(value)));
+            // A code that has passed to another parent no longer stands for the id that it looks like.
+            differs |= latest.verb() == Cell.Verb.CORRECTION
+                    && destination.isCorrectedKey(column)
+                    && Unknown.CODE.is(value)
+                    && to.key().contains(Unknown.usual(value));
             if (differs || destination.isCorrectedKey(column)) {
                 say(
                         to,

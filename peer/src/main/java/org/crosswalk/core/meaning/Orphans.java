@@ -68,9 +68,9 @@ final class Orphans {
     /** The last row of its birth that has come under another key since it left; or null. */
     @Nullable
     Image laterCopy(Rel rel, Life ghost) {
-        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+        return world.find(rel.byBirth, List.of(ghost.identity())).stream()
                 .flatMap(key -> world.state(rel, key).lives(rel).stream().map(life -> new Image.Piece(key, life)))
-                .filter(copy -> copy.life().birth.equals(ghost.birth)
+                .filter(copy -> copy.life().isSameRow(ghost)
                         && copy.life().since.isAtLeast(ghost.left)
                         && copy.life().left.isAfter(ghost.left))
                 .max(Comparator.comparing((Image.Piece copy) -> copy.life().left)
@@ -83,7 +83,7 @@ final class Orphans {
     @Nullable
     Image heir(Rel rel, Image.Piece ghost) {
         List<List<Value>> keys =
-                new ArrayList<>(world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.life().birth))));
+                new ArrayList<>(world.find(rel.byBirth, List.of(ghost.life().identity())));
         keys.add(
                 rel.naming == null
                         ? ghost.key()

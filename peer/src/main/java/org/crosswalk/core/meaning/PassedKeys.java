@@ -25,15 +25,36 @@ public record PassedKeys(Tables shown, World whole) {
         return row.support().latest().isSome();
     }
 
-    /** Whether a child would now belong to a later holder of its parent's number. */
+    /** Whether a child would now belong to a later holder of its parent's number. Two that are one by their key each have their own parent. */
     public boolean hasChangedHands(Image child, Table.ForeignKey reference) {
+        return hasChangedHands(child, child.support(), reference)
+                || strayInsert(child, reference).isSome();
+    }
+
+    /** Of a child that several have entered: the latest insert that was for another parent, if some other was not. Else 0. */
+    public Tau strayInsert(Image child, Table.ForeignKey reference) {
+        List<Claim> inserts =
+                child.witnesses().stream().map(Image.Witness::claim).toList();
+        if (inserts.stream()
+                .allMatch(insert -> insert.root().equals(child.support().root()))) {
+            return Tau.NONE;
+        }
+        List<Claim> strays = inserts.stream()
+                .filter(insert -> hasChangedHands(child, insert, reference))
+                .toList();
+        return strays.size() == inserts.size()
+                ? Tau.NONE
+                : strays.stream().map(Claim::root).reduce(Tau.NONE, Tau::max);
+    }
+
+    private boolean hasChangedHands(Image child, Claim insert, Table.ForeignKey reference) {
         Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
         List<Cell> cells = cells(child, reference, access);
         Tau confirmed = reference.columns().stream()
                 .map(column -> CorrectedKey.lastEdit(child, column))
                 .reduce(Tau.NONE, Tau::max);
         Stamps meant = confirmed.isNone() && cells.stream().allMatch(Cell::isInsert)
-                ? child.support().support().seen()
+                ? insert.support().seen()
                 : Stamps.NONE;
         if (!(parent(shown, access, cells) instanceof Image holder)
                 || holder.parts().stream().anyMatch(part -> meant.any(part.life().births::has))) {

@@ -152,7 +152,11 @@ public final class Rel {
         byBirth = listing("birth", state -> {
             List<Value> births = List.of();
             for (Life life : state.lives(this)) {
-                births = isListedByBirth(life) ? State.plus(births, Rel.entryOfBirth(life.birth)) : births;
+                if (isListedByBirth(life)) {
+                    births = State.plus(births, entryOfBirth(life.birth));
+                    births =
+                            !hasRows || births.contains(life.identity()) ? births : State.plus(births, life.identity());
+                }
             }
             return births;
         });

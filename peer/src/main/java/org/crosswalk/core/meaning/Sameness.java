@@ -16,12 +16,13 @@ final class Sameness {
     static boolean shareABirth(Image one, Image other) {
         return one.parts().stream()
                 .anyMatch(part -> other.parts().stream()
-                        .anyMatch(theirs -> theirs.life().births.any(part.life().births::has)));
+                        .anyMatch(theirs -> theirs.life().isSameRow(part.life())
+                                || theirs.life().births.any(part.life().births::has)));
     }
 
     /** Whether a row came to another key as it left this one. */
     static boolean hasMovedOn(World world, Rel rel, Life ghost) {
-        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
+        return world.find(rel.byBirth, List.of(ghost.identity())).stream()
                 .flatMap(key -> world.state(rel, key).lives(rel).stream())
                 .toList()
                 .stream()
@@ -29,7 +30,7 @@ final class Sameness {
     }
 
     static boolean isHeir(Life heir, Life ghost) {
-        return heir.birth.equals(ghost.birth)
+        return heir.isSameRow(ghost)
                 && heir.isMoved()
                 && (heir.since.equals(ghost.left) || heir.arrivals.has(ghost.left));
     }
@@ -74,19 +75,26 @@ final class Sameness {
         return IntStream.range(0, parts.size()).allMatch(place -> {
             Life life = parts.get(place).life();
             return !(life.isDead || life.isDeleted)
-                    || parts.subList(0, place).stream().anyMatch(heir -> life.births.has(heir.life().birth));
+                    || parts.subList(0, place).stream()
+                            .anyMatch(heir -> life.births.has(heir.life().birth) || life.isSameRow(heir.life()));
         });
     }
 
-    /** Whether a new row may stand for a deleted one, as far as other peers' children go: one transaction has replaced it, or no value tells the two apart. */
+    /** Whether a new row may stand for a deleted one, as far as other peers' children go: no value tells the two apart. */
     static boolean mayBeEnteredAgain(Image deleted, Image newcomer) {
         Rel rel = deleted.rel();
-        return deleted.life().left.equals(newcomer.life().since)
+        return isOldReplacement(deleted.life(), newcomer)
                 || IntStream.range(0, rel.width)
                         .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
                         .filter(column -> Stream.of(deleted, newcomer)
                                 .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
                         .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
+    }
+
+    /** Up to format 13, a row that was entered as another was deleted took over its children. See {@link Claim#EXISTS}. */
+    private static boolean isOldReplacement(Life deleted, Image newcomer) {
+        return deleted.left.equals(newcomer.life().birth.txn())
+                && newcomer.support().support().value().equals(Claim.EXISTS);
     }
 
     /** Whether a life has gone on under a key after a row left that. It is then another row, which had only been one with it. */

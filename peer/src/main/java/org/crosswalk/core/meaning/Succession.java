@@ -60,16 +60,14 @@ final class Succession {
     /** When a row last left another key before it came to this one. That is earlier if it was renamed between two visits. */
     private Tau lastLeft(Image.Piece moved, Tau came) {
         Tau last = Tau.NONE;
-        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+        for (List<Value> key : world.find(rel.byBirth, List.of(moved.life().identity()))) {
             for (Life old : key.equals(moved.key())
                     ? List.<Life>of()
                     : world.state(rel, key).lives(rel)) {
                 Tau left = old.leftBy(came);
                 boolean isEarlierSelf =
                         !(old.isDeleted && old.statements.getFirst().isOwn()) && old.route.equals(moved.life().route);
-                last = old.birth.equals(moved.life().birth)
-                                && rel.isListedByBirth(old)
-                                && (isEarlierSelf || left.equals(came))
+                last = old.isSameRow(moved.life()) && rel.isListedByBirth(old) && (isEarlierSelf || left.equals(came))
                         ? Tau.max(last, left)
                         : last;
             }
@@ -81,14 +79,14 @@ final class Succession {
     Image.@Nullable Piece predecessor(Image.Piece moved, Tau came) {
         Image.Piece best = null;
         long most = -1;
-        for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(moved.life().birth)))) {
+        for (List<Value> key : world.find(rel.byBirth, List.of(moved.life().identity()))) {
             for (Life old : key.equals(moved.key())
                     ? List.<Life>of()
                     : world.state(rel, key).lives(rel)) {
                 long alike = alike(key, moved.key());
                 if (came.isSome()
                         && old.leftBy(came).equals(came)
-                        && old.birth.equals(moved.life().birth)
+                        && old.isSameRow(moved.life())
                         && rel.isListedByBirth(old)
                         && alike >= most) {
                     best = alike > most ? new Image.Piece(key, old) : null;
@@ -102,11 +100,10 @@ final class Succession {
     /** So a note on the June sitting does not also enter the August one, when their student gets a new number. */
     private boolean hasNearerHeir(Image.Piece ghost, long alike) {
         Life old = ghost.life();
-        return world.find(rel.byBirth, List.of(Rel.entryOfBirth(old.birth))).stream()
+        return world.find(rel.byBirth, List.of(old.identity())).stream()
                 .filter(key -> !key.equals(ghost.key()) && alike(key, ghost.key()) > alike)
                 .flatMap(key -> world.state(rel, key).lives(rel).stream())
-                .anyMatch(heir ->
-                        heir.birth.equals(old.birth) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
+                .anyMatch(heir -> heir.isSameRow(old) && (heir.since.equals(old.left) || heir.arrivals.has(old.left)));
     }
 
     private static long alike(List<Value> key, List<Value> other) {

@@ -119,13 +119,32 @@ final class Transition {
                                 .anyMatch(support -> Sameness.isCopyOf(support.claim(), former.birth)
                                         && next.statementOf(support.source()) == null));
         if (hasLeft) {
-            next.inputs = next.inputs.stream()
-                    .map(input -> Sameness.isCopyOf(input.claim(), former.birth)
-                                    && input.members().size() == 0
-                            ? Statement.of(input.source(), input.claim().flagged(Claim.DISPLACED))
-                            : input)
-                    .toList();
+            displace(former);
         }
+    }
+
+    /** The same, if the row is deleted by a peer whose deletes its origin accepts, and has yet to hear that from there. */
+    private void displaceDeleted(Life deleted) {
+        if (deleted.isLive()
+                && next.inputs.stream()
+                        .anyMatch(input ->
+                                input.claim().exists() && input.claim().birth().isSome() && !input.isOf(deleted.births))
+                && deleted.statements.stream()
+                        .map(Statement::claim)
+                        .allMatch(support -> support.route()
+                                .anyTable(table -> rel.atlas.acceptsDeletes(
+                                        table, support.root().origin(), next.txn.origin())))) {
+            displace(deleted);
+        }
+    }
+
+    private void displace(Life former) {
+        next.inputs = next.inputs.stream()
+                .map(input -> Sameness.isCopyOf(input.claim(), former.birth)
+                                && input.members().size() == 0
+                        ? Statement.of(input.source(), input.claim().flagged(Claim.DISPLACED))
+                        : input)
+                .toList();
     }
 
     private boolean isDisputedSince(Statement statement, Tau since, int width) {
@@ -208,6 +227,8 @@ final class Transition {
         }
         if (isOwn && column == Erasure.ROW) {
             refuseRequests(next.txn);
+        } else if (column == Erasure.ROW) {
+            displaceDeleted(life);
         }
         if (!body.is(Claim.STAYS_HERE)) {
             pass(life.birth, column, body.latest());

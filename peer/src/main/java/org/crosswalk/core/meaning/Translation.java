@@ -76,6 +76,15 @@ final class Translation {
                 && derivation.read(formula.operands().getFirst()).size() > 1) {
             List<Cell> front =
                     speaker.rel.authors.front(derivation.read(formula.operands().getFirst()));
+            if (derivation.ghost() instanceof Life ghost
+                    && !ghost.isDead
+                    && front.stream().noneMatch(Cell::isCorrection)) {
+                // A row that has left would not hear if the winner were undone.
+                derivation.read(formula.operands().getFirst()).stream()
+                        .filter(cell -> cell.isCorrection() && isEntered(cell) && !cell.route().isCopy)
+                        .limit(1)
+                        .forEach(front::add);
+            }
             for (Cell loser : front.subList(1, front.size())) {
                 Map<Spot, Cell> instead = Map.of(formula.operands().getFirst(), loser);
                 boolean isPast = loser.kind() == Cell.Kind.REPLACED

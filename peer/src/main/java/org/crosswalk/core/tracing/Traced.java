@@ -78,9 +78,9 @@ public record Traced(
 
     /** The item under whose key a row that has left goes on, if it was renamed. */
     Optional<Row> heirOf(Rel rel, Life ghost) {
-        return rows.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth())), null, Integer.MAX_VALUE).stream()
+        return rows.find(rel.byBirth, List.of(ghost.identity()), null, Integer.MAX_VALUE).stream()
                 .filter(other -> other.state().live(rel) instanceof Life next
-                        && next.birth().equals(ghost.birth())
+                        && next.isSameRow(ghost)
                         && next.since().isAtLeast(ghost.left()))
                 .findFirst();
     }

@@ -129,6 +129,22 @@ final class Blame {
         return event.counted && visibility.state(item).statementOf(event.source) == null;
     }
 
+    /** The worst of those who have brought one of the rows that a row is merged from. */
+    Tau bringer(Row row, Tau insert) {
+        Tau found = Tau.NONE;
+        for (Row item : related.spellings(row)) {
+            rows.reach(item, Tau.NONE);
+            for (Event event : item.events) {
+                if (event.kind == State.START
+                        && event.body.exists()
+                        && event.body.root().equals(insert)) {
+                    found = worse(found, writer(item, event, true, false));
+                }
+            }
+        }
+        return found.isSome() ? found : writer(row, row.rel.key);
+    }
+
     private Tau anyWriter(Row row, int[] columns) {
         Tau found = Tau.NONE;
         for (Row item : items(row, columns)) {

@@ -72,13 +72,17 @@ record PassedKeyFinder(
                     && reference.child().of(image.values()) instanceof Value[] values
                     && mayHavePassedOn(image, reference)
                     && new PassedKeys(shown, rows.present()).hasChangedHands(image, reference.declared())) {
-                return faults.add(fault(child, reference, values));
+                return faults.add(fault(
+                        child,
+                        reference,
+                        values,
+                        new PassedKeys(shown, rows.present()).strayInsert(image, reference.declared())));
             }
             return rows.bulkRead() == bulk;
         });
     }
 
-    private Fault fault(Row child, Reference reference, Value[] values) {
+    private Fault fault(Row child, Reference reference, Value[] values, Tau strayInsert) {
         int[] columns = reference.child().columns();
         Row holder = constraints.having(reference.parent(), values, 1).getFirst();
         List<Row> weighed = new ArrayList<>(blame.items(child, columns));
@@ -90,7 +94,7 @@ record PassedKeyFinder(
                 child,
                 purpose == FaultFinder.Purpose.HOLD
                         ? blame.worse(
-                                blame.writer(child, columns),
+                                strayInsert.isSome() ? blame.bringer(child, strayInsert) : blame.writer(child, columns),
                                 blame.writer(holder, reference.parent().columns()))
                         : Tau.NONE,
                 weighed);

@@ -126,22 +126,15 @@ public final class RelatedRows {
     }
 
     private List<Row> movedWith(Row row) {
-        Set<Tau> births = new HashSet<>();
+        Set<Value> births = new HashSet<>();
         if (rows.hasMoves(row.rel)) {
-            row.events.forEach(event -> births.add(event.body.birth()));
-            row.state().lives(row.rel).forEach(life -> births.add(life.birth()));
+            row.events.forEach(event -> births.add(event.body.identity()));
+            row.state().lives(row.rel).forEach(life -> births.add(life.identity()));
         }
         return births.isEmpty()
                 ? List.of()
                 : births.stream()
-                        .flatMap(
-                                birth -> rows
-                                        .find(
-                                                row.rel.byBirth,
-                                                List.of(Rel.entryOfBirth(birth)),
-                                                null,
-                                                Integer.MAX_VALUE)
-                                        .stream())
+                        .flatMap(birth -> rows.find(row.rel.byBirth, List.of(birth), null, Integer.MAX_VALUE).stream())
                         .toList();
     }
 

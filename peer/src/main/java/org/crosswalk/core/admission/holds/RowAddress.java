@@ -5,6 +5,7 @@ import java.util.List;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Tau;
@@ -79,11 +80,11 @@ record RowAddress(Rel rel, List<Value> key) {
         if (row == null) {
             return 0;
         }
-        Tau oldest = Tau.NEVER;
+        Life oldest = row.life();
         for (Image.Piece part : row.parts()) {
-            oldest = part.life().isLive() ? Tau.min(oldest, part.life().birth()) : oldest;
+            oldest = part.life().isLive() && part.life().birth().isBefore(oldest.birth()) ? part.life() : oldest;
         }
-        return oldest.hash() | 1;
+        return ((Value.Int) oldest.identity()).value() | 1;
     }
 
     static Value @Nullable [] values(@Nullable Image row) {

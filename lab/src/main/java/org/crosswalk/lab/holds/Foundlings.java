@@ -1,0 +1,144 @@
+package org.crosswalk.lab.holds;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Mark;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.lab.sequential.Snapshot;
+import org.crosswalk.lab.sim.Constraints;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+
+/** Finds the children that show under another parent than they were written for. It follows each number through the tables after every transaction. */
+record Foundlings(Reading reading) {
+    boolean has(Image child, Table.ForeignKey reference) {
+        Function<Snapshot, Optional<Image>> holder = tables -> holder(tables, child, reference);
+        if (!(holder.apply(reading.shown().now()).orElse(null) instanceof Image parent)) {
+            return false;
+        }
+        Tau taken = since(parent, reference.parentColumns());
+        List<Image> others = reading.whole().transactions().stream()
+                .flatMap(txn -> holder.apply(after(txn)).stream())
+                .filter(other -> !areOne(other, parent))
+                .toList();
+        if (others.isEmpty()) {
+            return false;
+        }
+        Tau written = since(child, reference.columns());
+        Optional<Image> whenWritten = holder.apply(after(written)).filter(_ -> taken.isAfter(written));
+        return child.witnesses().stream()
+                .map(insert -> isEdited(child, reference.columns())
+                        ? Stamps.NONE
+                        : insert.claim().support().seen())
+                .filter(noted -> births(parent).noneMatch(noted::has))
+                .flatMap(noted -> others.stream()
+                        .filter(other -> births(other).anyMatch(noted::has))
+                        .findFirst()
+                        .or(() -> whenWritten)
+                        .stream())
+                .filter(meant -> !areOne(meant, parent))
+                .anyMatch(meant -> reference.columns().stream()
+                                .anyMatch(
+                                        column -> child.winner(column).author().origin() == taken.origin())
+                        ? areEntered(meant, parent)
+                                && find(child, after(taken))
+                                        .filter(row -> row.at(row.rel().key).equals(child.at(row.rel().key)))
+                                        .isEmpty()
+                        : canBeToldApart(meant, parent, taken));
+    }
+
+    /** A renumbered student is another than her number's next owner. A deleted one is if some value differs that both were given. */
+    private boolean canBeToldApart(Image meant, Image parent, Tau taken) {
+        Image.Piece place = meant.parts().getFirst();
+        Life left = after(taken).state(meant.rel(), place.key()).lives(meant.rel()).stream()
+                .filter(life -> life.birth().equals(place.life().birth()))
+                .findAny()
+                .orElse(null);
+        if (left == null || !(find(parent, after(taken)).orElse(null) instanceof Image newcomer)) {
+            return false;
+        } else if (left.isLive() || find(meant, after(left.left())).isPresent()) {
+            return true;
+        }
+        return areEntered(meant, parent)
+                && !left.isHidden()
+                && find(meant, reading.whole().before(left.left()))
+                        .filter(last -> differ(last, newcomer))
+                        .isPresent();
+    }
+
+    private static boolean differ(Image one, Image other) {
+        Rel rel = one.rel();
+        return IntStream.range(0, rel.width)
+                .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
+                .anyMatch(column -> one.winner(column).kind() == Cell.Kind.ENTERED
+                        && other.winner(column).kind() == Cell.Kind.ENTERED
+                        && !one.values()[column].equals(other.values()[column]));
+    }
+
+    private Optional<Image> holder(Snapshot snapshot, Image child, Table.ForeignKey reference) {
+        List<Value> number = reference.columns().stream()
+                .map(column ->
+                        snapshot.tables().binding.resolve(child.winner(column).value()))
+                .toList();
+        return snapshot.rows(reading.plan().rel(reference.parent())).stream()
+                .filter(row -> !number.contains(Value.NULL)
+                        && number.equals(Constraints.project(List.of(row.values()), reference.parentColumns())))
+                .min(Comparator.comparing(row -> row.life().birth()));
+    }
+
+    /** The last transaction that has brought the row, or written these columns. */
+    private static Tau since(Image row, List<Integer> columns) {
+        return Stream.concat(columns.stream().map(row::winner), keyEdits(row, columns))
+                .map(cell -> Tau.max(cell.age(), cell.needs().last()))
+                .reduce(row.life().since(), Tau::max)
+                .txn();
+    }
+
+    private static boolean isEdited(Image row, List<Integer> columns) {
+        return Stream.concat(columns.stream().map(row::winner), keyEdits(row, columns))
+                .anyMatch(cell -> !cell.isInsert());
+    }
+
+    private static Stream<Cell> keyEdits(Image row, List<Integer> columns) {
+        return columns.stream()
+                .filter(row.rel().table.key()::contains)
+                .flatMap(column -> Stream.concat(
+                        row.life().marks().stream()
+                                .filter(mark -> mark.column() == column)
+                                .map(Mark::cell),
+                        row.life().patches().stream().flatMap(patch -> Stream.ofNullable(patch.cell(column)))));
+    }
+
+    private static Optional<Image> find(Image row, Snapshot snapshot) {
+        return snapshot.rows(row.rel()).stream()
+                .filter(other -> areOne(row, other))
+                .findFirst();
+    }
+
+    private static boolean areOne(Image one, Image other) {
+        return one.life().identity().equals(other.life().identity())
+                || births(one).anyMatch(births(other).toList()::contains);
+    }
+
+    /** A row that is gathered from others is only its key. */
+    private static boolean areEntered(Image one, Image other) {
+        return one.support().latest().isSome() && other.support().latest().isSome();
+    }
+
+    private static Stream<Tau> births(Image row) {
+        return row.parts().stream().flatMap(part -> part.life().births().stream());
+    }
+
+    private Snapshot after(Tau txn) {
+        return reading.whole().before(txn.inRound(Tau.ROUNDS));
+    }
+}

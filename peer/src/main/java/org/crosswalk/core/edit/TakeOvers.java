@@ -1,0 +1,177 @@
+package org.crosswalk.core.edit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Home;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.storage.Space;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+
+/** A new key for another peer's row hides that row and enters an own one. This says when the two are one row, and which keys cannot be given. */
+final class TakeOvers {
+    private final Plan plan;
+    private final Rows rows;
+    private final Tables shown;
+    private final Map<Tau, Set<Tau>> birthsMovedBy = new HashMap<>(0);
+
+    TakeOvers(Plan plan, Rows rows, Tables shown) {
+        this.plan = plan;
+        this.rows = rows;
+        this.shown = shown;
+    }
+
+    /** Whether all who have entered the row drop it. The new one is then the only place for their late edits. */
+    boolean succeeds(Image row) {
+        return row.own() == null
+                && row.rel().naming() == null
+                && row.witnesses().stream().allMatch(support -> isDropped(support.claim()));
+    }
+
+    private boolean isDropped(Claim support) {
+        return support.latest().isSome()
+                && support.homes().stream()
+                        .filter(Home::isOriginal)
+                        .anyMatch(home -> plan.atlas.acceptsDeletes(
+                                home.table(), support.root().origin(), plan.self));
+    }
+
+    /** The supports of the rows that other peers have put in the place of this one. */
+    List<Image.Witness> of(Rel rel, Life life) {
+        Tables all = new Tables(plan, rows.present());
+        return rows.find(rel.byBirth, List.of(life.identity()), null, Integer.MAX_VALUE).stream()
+                .flatMap(item -> Stream.ofNullable(all.row(rel, item.key)))
+                .flatMap(row -> row.witnesses().stream())
+                .filter(heir -> heir.claim().identity().equals(life.identity())
+                        && heir.claim().root().origin() != plan.self
+                        && (heir.claim().birth().isAfter(life.birth())
+                                || (life.isDeleted()
+                                        && life.left().equals(heir.claim().root()))))
+                .toList();
+    }
+
+    /** A student who has a new number only here keeps the old one at home. Another visitor who got that would become one with her there. */
+    void requireFreeKeys(List<Draft> drafts) {
+        requireFreeNames(drafts);
+        List<Draft> moved = drafts.stream()
+                .filter(draft ->
+                        !draft.isDeleted && draft.isTakenOver() && draft.rel.isParent && draft.rel.naming() == null)
+                .toList();
+        Set<Tau> leaving = moved.stream()
+                .map(draft -> requireNonNull(draft.base).life().birth())
+                .collect(Collectors.toSet());
+        for (Draft draft : moved) {
+            Rel rel = draft.rel;
+            Stream.concat(
+                            Stream.ofNullable(shown.row(rel, draft.key()))
+                                    .map(Image::life)
+                                    .filter(holder -> leaving.contains(holder.birth())),
+                            shown.ghosts(rel, draft.key()).stream()
+                                    .map(Image.Piece::life)
+                                    .filter(this::isHiddenByAMove))
+                    .flatMap(holder -> holder.statements().stream())
+                    .map(Statement::claim)
+                    .forEach(support -> Editor.require(
+                            !staysWithinReach(support),
+                            "duplicate_key",
+                            () ->
+                                    "%s is still another row at %s, which does not accept the deletes of %s; give the new keys there"
+                                            .formatted(
+                                                    rel.table.describe(rel.table.key(), draft.key()),
+                                                    plan.peerName(support.root().origin()),
+                                                    plan.peerName(plan.self))));
+        }
+    }
+
+    /** Where students have ids a new number is a correction, which cannot move a student at a peer that goes by numbers. */
+    private void requireFreeNames(List<Draft> drafts) {
+        Set<Tau> deleted = drafts.stream()
+                .filter(draft -> draft.isDeleted && draft.rel.isParent)
+                .flatMap(draft -> Stream.ofNullable(draft.base))
+                .flatMap(row -> row.parts().stream())
+                .map(part -> part.life().birth())
+                .collect(Collectors.toSet());
+        for (Draft draft : drafts) {
+            Rel rel = draft.rel;
+            if (rel.isParent
+                    && rel.naming() instanceof int[] naming
+                    && draft.hasTyped(naming)
+                    && !draft.isDeleted
+                    && draft.base instanceof Image base
+                    && base.own() == null) {
+                List<Value> name = EditRunner.pick(draft.spelled, naming);
+                if (rows.get(rel, List.of(plan.codeOf(rel, name))).state().live(rel) instanceof Life holder
+                        && !deleted.contains(holder.birth())
+                        && base.parts().stream()
+                                .noneMatch(part -> part.life().births().has(holder.birth()))) {
+                    Editor.require(
+                            holder.statements().stream()
+                                    .flatMap(support -> support.claim().homes().stream())
+                                    .noneMatch(home -> home.isOriginal()
+                                            && plan.atlas.naming(home.table()) == null
+                                            && home.key().equals(name)),
+                            "duplicate_key",
+                            () ->
+                                    "%s is still the key of another row at the peers that it has come from; give the new keys there"
+                                            .formatted(rel.table.describe(Ints.asList(naming), name)));
+                }
+            }
+        }
+    }
+
+    /** A row remembers only the homes to which mappings lead back. */
+    private boolean staysWithinReach(Claim support) {
+        int origin = support.root().origin();
+        return support.latest().isSome()
+                && origin != plan.self
+                && !isDropped(support)
+                && support.homes().stream()
+                        .anyMatch(home -> home.isOriginal() && plan.atlas.isTableOf(origin, home.table()));
+    }
+
+    private boolean isHiddenByAMove(Life ghost) {
+        return ghost.isHidden()
+                && birthsMovedBy
+                        .computeIfAbsent(ghost.left(), this::readBirthsMovedBy)
+                        .contains(ghost.birth());
+    }
+
+    private Set<Tau> readBirthsMovedBy(Tau txn) {
+        List<Change> logged = rows.batch.get(Space.LOG.key().tau(txn)) instanceof byte[] entry
+                ? Change.readLogged(plan, txn, entry)
+                : List.of();
+        Set<Integer> inserts = logged.stream()
+                .filter(this::stillShows)
+                .map(change -> change.edit)
+                .collect(Collectors.toSet());
+        return logged.stream()
+                .filter(change -> change.kind == State.ERASE && inserts.contains(change.edit))
+                .map(change -> change.body.birth())
+                .collect(Collectors.toSet());
+    }
+
+    private boolean stillShows(Change insert) {
+        return insert.kind == State.START
+                && insert.rel.isParent
+                && ((shown.row(insert.rel, insert.row) instanceof Image row
+                                && row.life().births().has(insert.body.birth()))
+                        || !shown.heirs(insert.rel, insert.row, insert.body.birth())
+                                .isEmpty());
+    }
+}
