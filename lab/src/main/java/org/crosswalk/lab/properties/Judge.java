@@ -57,7 +57,7 @@ final class Judge {
     private void showsAsTyped() {
         turn.deleted()
                 .forEach(row -> require(
-                        !turn.after().has(row) || hasOnlyLostItsId(row),
+                        !turn.after().has(row) || hasOnlyLostItsId(row) || isAnotherThatWasHeld(row),
                         "an edit shows as typed",
                         row + " is still there"));
         boolean mayLeaveFilter = move.kind() == Move.Kind.UPDATE
@@ -83,6 +83,14 @@ final class Judge {
                 && values.size() > row.table().columns().size()
                 && !values.getLast().isReal()
                 && turn.implied().reachedFrom(others).contains(row);
+    }
+
+    /** "A hold lifts by itself": the delete has made way for a row with the same key and other values. */
+    private boolean isAnotherThatWasHeld(RowName row) {
+        return turn.before().hasHolds()
+                && !before.own.contains(row)
+                && turn.implied().rows().contains(row)
+                && turn.cells().anyMatch(cell -> cell.row().equals(row) && !turn.keeps(cell));
     }
 
     /** A row that survives its delete has lost all that its insert here had typed, and nothing that was typed elsewhere. */

@@ -46,6 +46,7 @@ record Move(Kind kind, RowName row, Map<Integer, Value> cells) {
         return kind != Kind.UNDO
                 && earlier.kind != Kind.UNDO
                 && row.peer().equals(earlier.row.peer())
+                && !(kind == Kind.RENAME && earlier.kind == Kind.INSERT && row.equals(earlier.row))
                 && (!takesAway() || earlier.kind == Kind.RENAME || earlier.takesAway());
     }
 

@@ -1,5 +1,7 @@
 package org.crosswalk.lab.properties;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +103,10 @@ final class Play {
             List<Move> moves = new ArrayList<>(runs.get(i).moves);
             boolean isUndone =
                     i + 1 < runs.size() && runs.get(i + 1).moves.getFirst().kind() == Move.Kind.UNDO;
-            if (i > 0 && !isUndone && joined.getLast().moves.stream().allMatch(moves.getFirst()::mayFollowAtOnce)) {
+            if (i > 0
+                    && !isUndone
+                    && !bringsOtherRows(i - 1)
+                    && joined.getLast().moves.stream().allMatch(moves.getFirst()::mayFollowAtOnce)) {
                 moves.addAll(0, joined.removeLast().moves);
             }
             joined.add(new Run(moves, runs.get(i).after));
@@ -109,10 +114,24 @@ final class Play {
         return joined;
     }
 
+    /** Its own transaction could not have named those. */
+    private boolean bringsOtherRows(int run) {
+        Move move = runs.get(run).moves.getFirst();
+        Reading before = runs.get(Math.max(0, run - 1)).after;
+        Reading known = move.kind() == Move.Kind.DELETE ? before.without(before.withDescendants(move.row())) : before;
+        return move.kind() != Move.Kind.RENAME
+                && runs.get(run).after.rows().keySet().stream()
+                        .anyMatch(row -> row.peer().equals(move.row().peer())
+                                && (move.kind() == Move.Kind.DELETE || !row.equals(move.row()))
+                                && !known.has(row));
+    }
+
     void repeat(Run run) {
         Move first = run.moves.getFirst();
         if (first.kind() == Move.Kind.UNDO) {
-            make(first);
+            commit(
+                    first.row().peer(),
+                    List.of(new Edit.Undo(requireNonNull(last).transaction(), null, List.of())));
         } else {
             Reading before = reading;
             last = new Undoable(first, commit(run.moves), before, ledger);
@@ -139,7 +158,9 @@ final class Play {
         // The contract lets an undo be refused once the origin has accepted a delete.
         boolean mayBeAccepted = network.peers().values().stream()
                 .anyMatch(other -> other.trust().general().acceptDeletes().contains(peer));
-        if (edit.before().hasHolds() || (mayBeAccepted && edit.move().takesAway())) {
+        if (edit.before().hasHolds()
+                || hasLostItsSupport(edit)
+                || (mayBeAccepted && edit.move().takesAway())) {
             return;
         }
         commit(peer, List.of(new Edit.Undo(edit.transaction(), null, List.of())));
@@ -147,6 +168,16 @@ final class Play {
         ledger = edit.ledger();
         judgedInFull++;
         requireRows(edit.before().rows(), "an undo brings back the tables");
+    }
+
+    /** A parent that only its own children's copies have given cannot be back before them. Such an undo is refused. */
+    private boolean hasLostItsSupport(Undoable edit) {
+        RowName row = edit.move().row();
+        return edit.move().kind() == Move.Kind.DELETE
+                && !edit.ledger().own.contains(row)
+                && !new Implied(network, edit.before())
+                        .reachedFrom(edit.ledger().own)
+                        .contains(row);
     }
 
     private String commit(List<Move> moves) {

@@ -98,7 +98,7 @@ final class Comparison {
     }
 
     private Optional<Difference> undo(String peer) {
-        if (undoable.isEmpty() || !undoable.getLast().peer.equals(peer)) {
+        if (undoable.isEmpty() || !undoable.getLast().peer.equals(peer) || waits(peer)) {
             return Optional.empty();
         }
         Undoable last = undoable.getLast();

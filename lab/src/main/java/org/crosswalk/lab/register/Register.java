@@ -85,8 +85,9 @@ record Register(Map<Name, Row> rows) {
 
     /** With another author for some rows. */
     Register enteredBy(String author, Predicate<Name> test) {
-        return new Register(new LinkedHashMap<>(Maps.transformEntries(
-                rows,
-                (name, row) -> test.test(name) ? new Row(row.tracer, author, row.cells, row.isEnrolled, true) : row)));
+        Map<Name, Row> next = new LinkedHashMap<>(rows);
+        next.replaceAll(
+                (name, row) -> test.test(name) ? new Row(row.tracer, author, row.cells, row.isEnrolled, true) : row);
+        return new Register(next);
     }
 }

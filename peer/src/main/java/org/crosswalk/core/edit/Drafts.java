@@ -20,6 +20,7 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.model.api.Edit;
@@ -171,15 +172,38 @@ final class Drafts {
                     && holder.spelled[rel.key[0]].isReal()
                     && !EditRunner.pick(holder.values, rel.naming())
                             .equals(EditRunner.pick(taker.values, rel.naming()))) {
-                for (Reference reference : constraints.of(rel).children()) {
-                    int column = reference.child().columns()[0];
-                    find(reference.child(), reference.parent().access().isKey() ? id : null).stream()
-                            .filter(child -> child.base != null
-                                    && !child.typed.get(column)
-                                    && child.base.winner(column).value().equals(code))
-                            .forEach(child -> child.pinned.set(column));
-                }
+                pinChildrenThatSpell(holder, code::equals);
             }
+        }
+    }
+
+    /** The same at a laptop, whose campus has made that name into an id. */
+    void pinChildrenWithCopiedIds(Draft holder) {
+        Rel rel = holder.rel;
+        if (!holder.isDeleted
+                && rel.isParent
+                && holder.base instanceof Image base
+                && holder.spelled[rel.key[0]].isReal()
+                && constraints.of(rel).uniques().stream()
+                        .anyMatch(unique -> unique.differ(base.values(), holder.values)
+                                && !find(unique, unique.of(base.values())).isEmpty())) {
+            pinChildrenThatSpell(holder, Unknown.NAMED::is);
+        }
+    }
+
+    private void pinChildrenThatSpell(Draft parent, Predicate<Value> isItsName) {
+        for (Reference reference : constraints.of(parent.rel).children()) {
+            int column = reference.child().columns()[0];
+            find(
+                            reference.child(),
+                            reference.parent().access().isKey()
+                                    ? reference.parent().of(parent.values)
+                                    : null)
+                    .stream()
+                    .filter(child -> child.base != null
+                            && !child.typed.get(column)
+                            && isItsName.test(child.base.winner(column).value()))
+                    .forEach(child -> child.pinned.set(column));
         }
     }
 

@@ -133,6 +133,7 @@ public final class EditRunner {
         }
         restrictions.forEach(Runnable::run);
         drafts.all().forEach(draft -> drafts.pinChildrenOfFormerHolder(plan, draft));
+        drafts.all().forEach(drafts::pinChildrenWithCopiedIds);
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();

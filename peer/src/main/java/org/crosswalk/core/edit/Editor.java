@@ -204,6 +204,7 @@ public final class Editor implements VisibleRows {
     private boolean isSeen(Draft draft, Tables shown) {
         // It was named by a replaced placeholder, which the edit has made another row's again.
         if (draft.namedAs instanceof List<Value> key
+                && !key.stream().allMatch(Value::isReal)
                 && draft.base != null
                 && !key.equals(draft.base.at(draft.rel.key))
                 && !key.equals(draft.key())

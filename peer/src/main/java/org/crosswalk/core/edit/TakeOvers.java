@@ -125,7 +125,7 @@ final class TakeOvers {
                                     .flatMap(support -> support.claim().homes().stream())
                                     .noneMatch(home -> home.isOriginal()
                                             && plan.atlas.naming(home.table()) == null
-                                            && home.key().equals(name)),
+                                            && plan.tagOfAddress(home.key()).equals(plan.tagOfAddress(name))),
                             "duplicate_key",
                             () ->
                                     "%s is still the key of another row at the peers that it has come from; give the new keys there"

@@ -99,10 +99,14 @@ final class CorrectedKey {
             for (Cell cell : life.marks.isEmpty() && life.patches.isEmpty()
                     ? List.<Cell>of()
                     : corrections(life, column).toList()) {
-                latest = cell.value().equals(latest.value())
+                // A source that copies ids has followed a code under the id that it stood for.
+                boolean isRespelled = Unknown.CODE.is(cell.value())
+                        && Unknown.NAMED.is(latest.value())
+                        && first.part().life().since.equals(cell.age());
+                latest = (cell.value().equals(latest.value()) || isRespelled)
                                 && (cell.age().isAfter(latest.age())
                                         || (cell.age().equals(latest.age()) && latest.route().isCopy))
-                        ? asEntered(cell)
+                        ? cell.with(latest.value(), Cell.Kind.ENTERED)
                         : latest;
             }
         }

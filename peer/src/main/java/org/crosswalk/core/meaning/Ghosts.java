@@ -82,7 +82,7 @@ final class Ghosts {
     /** Without the corrections that have been cleared or undone under the row's later keys. Null if the row has gone back to a key that it had before, and says all from there. */
     private @Nullable Image asItsHeirHasIt(Tables now, Image row) {
         if (row.life().isLive()
-                || !isCorrected(row)
+                || !(isCorrected(row) || row.life().isMoved())
                 || !(new Orphans(now).heir(rel, row.parts().getFirst()) instanceof Image heir)) {
             return row;
         }

@@ -292,8 +292,10 @@ final class Lives {
             // An own row whose move was undone stays a ghost, for the edits that it had under this key.
             boolean isUndone = ghost.statements.isEmpty();
             rel.authors.tainted(old.statements).stream()
-                    .filter(last -> !last.isOwn() || (isUndone && last.claim().is(Claim.MOVED)))
+                    .filter(last -> !last.isOwn()
+                            || (isUndone && (last.claim().is(Claim.MOVED) || isDeletedUnderItsCorrectedKey(last))))
                     .forEach(ghost.statements::add);
+            ghost.isDead |= ghost.statements.stream().anyMatch(this::isDeletedUnderItsCorrectedKey);
         }
         ghost.isDead = (ghost.isDead || old.isDead || hasNoOtherWayOut(old) || state.buried.has(old.birth))
                 && !ghost.isHidden
@@ -311,6 +313,12 @@ final class Lives {
         attachEdits(ghost);
         new Seniority(state, rel).order(ghost, old.statements);
         return ghost;
+    }
+
+    /** Its support there has ended with it. It stays as a ghost, or its copies would not hear that it was deleted. */
+    private boolean isDeletedUnderItsCorrectedKey(Statement support) {
+        return support.isOwnUnderACorrectedKey()
+                && !counts(support, support.claim().birth());
     }
 
     /** Such a row has shown until now. If it moves on, its corrections follow it from here. */

@@ -110,7 +110,9 @@ final class Merge {
                 hear(rel, said, cells);
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
+                if (mark.column() == column
+                        && !isCleared(column, mark.stamp(), parts)
+                        && !(rel.isName(column) && wasLeft(mark, parts, witnesses))) {
                     typed.add(mark.cell());
                 }
             }
@@ -150,14 +152,42 @@ final class Merge {
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
+    /** Whether the source has followed a corrected name, and gone on to another. A relay that has the name as its key cannot say when. */
+    private static boolean wasLeft(Mark name, List<Image.Piece> parts, List<Image.Witness> witnesses) {
+        return parts.size() > 2
+                && name.cell().isCorrection()
+                && parts.stream()
+                        .map(Image.Piece::life)
+                        .filter(life -> !life.isLive() && life.since.equals(name.stamp()))
+                        .map(life -> life.statements.getFirst().claim().cell(name.column()))
+                        .anyMatch(followed -> followed != null
+                                && witnesses.stream()
+                                        .allMatch(now -> now.claim().cell(name.column()) instanceof Cell stated
+                                                && !now.statement().isOwn()
+                                                && !stated.value().equals(followed.value())));
+    }
+
     /** A NULL under a key that the row has left is for the row that neighbours still have there, if there is one. */
     private static boolean isCleared(int column, Tau typed, List<Image.Piece> parts) {
         return parts.size() > 1
                 && parts.stream()
+                        .filter(part -> !hasOutlasted(part.life(), column, typed))
                         .flatMap(part -> part.life().clearings.stream()
                                 .filter(clearing -> !part.life().isHidden
                                         || clearing.stamp().isAtMost(part.life().left)))
                         .anyMatch(clearing -> clearing.column() == column && typed.isAtMost(clearing.until()));
+    }
+
+    /** Whether a row that was taken over still had another peer's value, so that the NULL was undone or not accepted there. */
+    private static boolean hasOutlasted(Life ghost, int column, Tau age) {
+        return !ghost.isLive()
+                && !ghost.clearings.isEmpty()
+                && ghost.statements.stream()
+                        .anyMatch(support -> !support.isOwn()
+                                && support.claim().cell(column) instanceof Cell given
+                                && given.kind() == Cell.Kind.ENTERED
+                                && !given.route().isCopy
+                                && given.age().equals(age));
     }
 
     /**

@@ -63,15 +63,44 @@ final class News {
         }
         if (maySendKey && isReturn && destination.movesHome()) {
             sendKey(to);
-        } else if (!isReturn
+        } else if (passesKeysOn()) {
+            passKeyOn(to);
+        }
+        return said;
+    }
+
+    private boolean passesKeysOn() {
+        return !isReturn
                 && ghost == null
                 && target.canMove
                 && atlas.isCyclic(rule)
                 && !witness.statement().isOwn()
-                && !derivation.row(target.anchor).rel().isParent) {
-            passKeyOn(to);
+                && !derivation.row(target.anchor).rel().isParent;
+    }
+
+    private Cell asSent(Translation.Result result, Target.Formula formula) {
+        if (isReturn) {
+            return followsARename(result.cell(), formula) ? result.cell().asCorrection() : result.cell();
         }
-        return said;
+        return !result.cell().isInsert()
+                        && target.identity.contains(formula.column())
+                        && passesKeysOn()
+                        && asCorrectedKey(result, formula) instanceof Cell key
+                ? key
+                : result.cell();
+    }
+
+    /** Null unless a correction has given it. A cascade goes by the route of the name, and so is news to all that the child has come from. */
+    private @Nullable Cell asCorrectedKey(Translation.Result result, Target.Formula formula) {
+        Cell key = result.cell();
+        if (key.isInsert()) {
+            return null;
+        } else if (followsAnOwnRename(key, formula)) {
+            return key.asCorrection().by(result.cause().route().plus(formula.place()), key.taint());
+        }
+        return destination.isCorrectedInTheRow(formula.column()) && !destination.isOnlyRenamed(formula)
+                ? key.asCorrection()
+                : null;
     }
 
     /** News replaces what the claim said. An echo is not sent: the claim goes on saying what it did, while that edit stands. */
@@ -87,9 +116,7 @@ final class News {
             if (isNoLongerSelected(result.cell())) {
                 continue;
             }
-            Cell cell = isReturn && followsARename(result.cell(), formula)
-                    ? result.cell().asCorrection()
-                    : result.cell();
+            Cell cell = asSent(result, formula);
             if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
                 speaker.observer.empties(target, result.cause());
             }
@@ -157,11 +184,13 @@ final class News {
                     && Unknown.CODE.is(value)
                     && to.key().contains(Unknown.usual(value));
             if (differs || destination.isCorrectedKey(column)) {
+                Cell edit =
+                        differs ? latest : translation.identity(column).cell().asCorrection();
                 say(
                         to,
                         target.formulas[column],
-                        new ArrayList<>(List.of(latest.with(value, differs ? Cell.Kind.ENTERED : Cell.Kind.REPLACED)
-                                .by(latest.route().flagged(true, false), latest.taint()))));
+                        new ArrayList<>(List.of(edit.with(value, differs ? Cell.Kind.ENTERED : Cell.Kind.REPLACED)
+                                .by(edit.route().flagged(true, false), edit.taint()))));
             }
         }
     }
@@ -171,15 +200,8 @@ final class News {
         for (int column : target.identity) {
             Target.Formula formula = target.formulas[column];
             if (formula.place() == target.place()
-                    && translation.identity(column).cell() instanceof Cell key
-                    && !key.isInsert()) {
-                if (followsAnOwnRename(key, formula)) {
-                    Route ofTheName =
-                            translation.identity(column).cause().route().plus(formula.place());
-                    say(to, formula, new ArrayList<>(List.of(key.asCorrection().by(ofTheName, key.taint()))));
-                } else if (destination.isCorrectedInTheRow(column) && !destination.isOnlyRenamed(formula)) {
-                    say(to, formula, new ArrayList<>(List.of(key.asCorrection())));
-                }
+                    && asCorrectedKey(translation.identity(column), formula) instanceof Cell key) {
+                say(to, formula, new ArrayList<>(List.of(key)));
             }
         }
     }

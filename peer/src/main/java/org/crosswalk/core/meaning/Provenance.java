@@ -69,7 +69,9 @@ final class Provenance {
         Taint taint = taint();
         Tau latest = latest();
         Cell support = exists.by(translation.extend(route, target.gathers).plus(target.place()), taint);
-        support = target.canMove && exists.seen().size() > 0 ? support.having(exists.seen()) : support;
+        support = target.canMove && exists.seen().size() > 0 && hasItsFirstParents()
+                ? support.having(exists.seen())
+                : support;
         return new Claim(to.birth(), support, homes, latest, depth(), flags(to, taint, latest), Tau.NONE, cells);
     }
 
@@ -77,6 +79,16 @@ final class Provenance {
     private void hideKeys(List<Home> homes) {
         homes.removeIf(one -> one.isOpen() && !atlas.isTableOf(speaker.plan.self, one.table()));
         homes.replaceAll(one -> one.isOpen() ? one.withKey(speaker.plan.seal.close(one.key())) : one);
+    }
+
+    private boolean hasItsFirstParents() {
+        Image row = derivation.row(target.anchor);
+        for (int column = 0; column < row.rel().width; column++) {
+            if (row.rel().isReference[column] && !row.winner(column).isInsert()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Taint taint() {

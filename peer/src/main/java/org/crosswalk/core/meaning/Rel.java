@@ -219,6 +219,7 @@ public final class Rel {
 
     boolean isListedByBirth(Life life) {
         return !isBindings
+                && (life.isLive() || !life.statements.getFirst().isOwnUnderACorrectedKey())
                 && (naming != null
                         || life.isMoved()
                         || !life.patches.isEmpty()

@@ -215,7 +215,8 @@ public final class Speaker {
                 && rel.isParent
                 && !lives.isEmpty()
                 && !lives.getFirst().isDeleted
-                && !lives.getFirst().isRekeyed;
+                && !lives.getFirst().isRekeyed
+                && !lives.getFirst().statements.getFirst().isOwn();
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
         if (driver != null) {
             for (Join join : rules.joins(driver, isLocal, now)) {

@@ -48,6 +48,11 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
         return claim.exists() && claim.depth() == 0;
     }
 
+    /** Its row is edited where it is stored. */
+    boolean isOwnUnderACorrectedKey() {
+        return isOwn() && !claim.homes().isEmpty();
+    }
+
     /** Whether the other gives another value, short of correcting it, in a column that this one gives. */
     boolean disagreesWith(Claim other, Tau since) {
         for (int c = 0; c < claim.cells().length; c++) {
