@@ -233,7 +233,7 @@ public final class EditRunner {
         List<Value> key = pick(widen(rel, cells), rel.key);
         if (findEvenIfHeld(rel, key, false) instanceof Draft draft) {
             name(draft, cells);
-            Image unhidden = all.row(rel, key);
+            Image unhidden = all.row(rel, draft.base == null || draft.isMoved() ? key : draft.base.at(rel.key));
             cells.forEach((column, value) ->
                     draft.repeated.set(column, rel.keyPlace[column] < 0 && !rel.isName(column) && value.isReal()));
             update(

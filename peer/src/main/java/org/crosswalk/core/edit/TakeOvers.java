@@ -46,10 +46,11 @@ final class TakeOvers {
 
     private boolean isDropped(Claim support) {
         return support.latest().isSome()
-                && support.homes().stream()
-                        .filter(Home::isOriginal)
-                        .anyMatch(home -> plan.atlas.acceptsDeletes(
-                                home.table(), support.root().origin(), plan.self));
+                && support.homes().stream().anyMatch(Home::isOriginal)
+                && support.route()
+                        .tables()
+                        .anyMatch(table ->
+                                plan.atlas.acceptsDeletes(table, support.root().origin(), plan.self));
     }
 
     /** The supports of the rows that other peers have put in the place of this one. */
@@ -141,8 +142,7 @@ final class TakeOvers {
         return support.latest().isSome()
                 && origin != plan.self
                 && !isDropped(support)
-                && support.homes().stream()
-                        .anyMatch(home -> home.isOriginal() && plan.atlas.isTableOf(origin, home.table()));
+                && support.homes().stream().anyMatch(Home::isOriginal);
     }
 
     private boolean isHiddenByAMove(Life ghost) {

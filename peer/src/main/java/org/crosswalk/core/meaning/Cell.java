@@ -112,7 +112,10 @@ public record Cell(
 
     /** Whether it is the other's edit, by no further place. By a longer way it may rest on the other, and the two would keep each other. */
     boolean bearsOut(Cell other) {
-        return age.equals(other.age) && !route.isCopy && other.route.covers(route);
+        return age.equals(other.age)
+                && (kind != Kind.NULL || other.kind == Kind.NULL)
+                && !route.isCopy
+                && other.route.covers(route);
     }
 
     /** It stands in for a value that an insert has left out, and so replaces none. */

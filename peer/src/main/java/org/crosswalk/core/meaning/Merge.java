@@ -110,10 +110,11 @@ final class Merge {
                 hear(rel, said, cells);
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column
-                        && !isCleared(column, mark.stamp(), parts)
-                        && !(rel.isName(column) && wasLeft(mark, parts, witnesses))) {
-                    typed.add(mark.cell());
+                if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
+                    typed.add(
+                            rel.isName(column) && wasLeft(mark, parts, witnesses)
+                                    ? mark.cell().replaced().seeingOnly(Tau.NONE)
+                                    : mark.cell());
                 }
             }
         }
@@ -163,6 +164,8 @@ final class Merge {
                         .anyMatch(followed -> followed != null
                                 && witnesses.stream()
                                         .allMatch(now -> now.claim().cell(name.column()) instanceof Cell stated
+                                                && stated.isInsert()
+                                                && stated.value().isReal()
                                                 && !now.statement().isOwn()
                                                 && !stated.value().equals(followed.value())));
     }
@@ -326,7 +329,8 @@ final class Merge {
         }
         return isEdit
                 && parts.stream()
-                        .noneMatch(other ->
-                                other.life().isLive() && other.life().births.has(part.life().birth));
+                        .noneMatch(other -> other.life().isLive()
+                                && (other.life().births.has(part.life().birth)
+                                        || other.life().isSameRow(part.life())));
     }
 }
