@@ -53,7 +53,7 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
             }
         }
         if (RowName.hasSurrogate(table)) {
-            plain.add(plain.set(0, row.get(RowName.codeColumn(table))));
+            plain.add(plain.set(0, plain.get(RowName.codeColumn(table))));
         }
         plain.replaceAll(value -> value.isReal() ? value : Value.NULL);
         return plain;

@@ -147,6 +147,11 @@ final class Model {
         whole = edit.apply(whole);
         if (offline != null && act.verb() != Act.Verb.SET) {
             claims.addAll(List.of(new Claim(peer, act.row()), new Claim(peer, act.to())));
+            if (act.verb() == Act.Verb.RENAME) {
+                whole.rows().keySet().stream()
+                        .filter(name -> name.parents().contains(act.to()))
+                        .forEach(exam -> claims.add(new Claim(peer, exam.after(act.to(), act.row()))));
+            }
         }
         consortium
                 .reach(peer, offline)

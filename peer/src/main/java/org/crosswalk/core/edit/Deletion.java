@@ -33,7 +33,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                     && !part.equals(row.own())
                     && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
-            if (part.life().isLive() && !staysNamed) {
+            if (part.takesEdits() && !staysNamed) {
                 erase.accept(part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
                 hideAgain(draft.rel, part, erase);
             }

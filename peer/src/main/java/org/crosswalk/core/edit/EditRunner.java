@@ -137,7 +137,7 @@ public final class EditRunner {
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();
-                if (child.base == null && !child.isDeleted) {
+                if ((child.base == null || (child.isMoved() && !child.followsParents())) && !child.isDeleted) {
                     noteParent(child, reference);
                 }
                 if (!child.isDeleted
@@ -383,8 +383,15 @@ public final class EditRunner {
                         .anyMatch(cell -> cell.route().size() == 1
                                 && cell.value().isReal()
                                 && cell.value().equals(old.getFirst()));
+        // A laptop is only told what a placeholder stands for.
+        boolean isBoundElsewhere = parent.hasTyped(reference.parent().columns())
+                && Unknown.NAMED.is(spelled.getFirst())
+                && old.getFirst().isReal()
+                && !shown.binding.isFound(spelled.getFirst())
+                && !fills.containsKey(spelled.getFirst());
         if (!parent.isDeleted
                 && !hasOwnId
+                && !isBoundElsewhere
                 && !spelled.stream().allMatch(Value::isReal)
                 && (isFill || action == Table.Action.CASCADE)) {
             Value[] values = child.values.clone();

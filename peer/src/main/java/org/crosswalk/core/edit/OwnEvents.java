@@ -221,7 +221,7 @@ final class OwnEvents {
     }
 
     private void edit(Rel rel, Image.Piece part, Cell[] cells) {
-        if (part.life().isLive()) {
+        if (part.takesEdits()) {
             add(
                     rel,
                     part.key(),

@@ -93,10 +93,14 @@ public final class Undoing {
         require(
                 !taken.isEmpty(),
                 () -> undo.transaction() + " has left nothing to undo" + (undo.table() == null ? "" : " in that row"));
+        Set<Tau> restored = taken.stream()
+                .filter(change -> change.kind == State.ERASE)
+                .map(change -> change.body.birth())
+                .collect(Collectors.toSet());
         taken.forEach(this::requireNotAccepted);
         taken.forEach(change -> requireNothingSince(change, taken));
         taken.forEach(this::requireNotTakenOver);
-        taken.forEach(this::requireSameParents);
+        taken.forEach(change -> requireSameParents(change, restored));
         taken.forEach(this::requireValuesLeft);
         Set<Change> changes = new LinkedHashSet<>();
         for (Change change : taken) {
@@ -167,11 +171,13 @@ public final class Undoing {
         Image before = shown.ghost(change.rel, new Image.Piece(change.row, life));
         Map<Integer, Value> left = Maps.toMap(
                 followingColumns(change),
-                column -> before.cells().get(column).stream()
-                        .filter(cell -> cell.age().isBefore(target))
-                        .findFirst()
-                        .orElse(before.winner(column))
-                        .value());
+                column -> isPinned(change, column, before)
+                        ? requireNonNull(change.body.cell(column)).value()
+                        : before.cells().get(column).stream()
+                                .filter(cell -> cell.age().isBefore(target))
+                                .findFirst()
+                                .orElse(before.winner(column))
+                                .value());
         List<Image> present = new ArrayList<>(presentRows(change));
         if (shown.row(change.rel, change.row) instanceof Image same
                 && same.life().births().has(change.body.birth())) {
@@ -189,6 +195,18 @@ public final class Undoing {
                         change.edit));
             }
         }
+    }
+
+    /** Whether a reference has only got the id of the parent that it had named. It keeps that, since the name has been another row's. */
+    private boolean isPinned(Change change, int column, Image before) {
+        Value name = before.winner(column).value();
+        return !name.isReal()
+                && change.body.cell(column) instanceof Cell id
+                && id.value().isReal()
+                && new Tables(plan, rows.present().before(target))
+                        .binding
+                        .resolve(name)
+                        .equals(id.value());
     }
 
     /** A reference that was typed beside its parent's new number counts too, once its source has followed that number. So did cascades up to format 11. */
@@ -339,13 +357,13 @@ public final class Undoing {
         }
     }
 
-    private void requireSameParents(Change change) {
+    private void requireSameParents(Change change, Set<Tau> restored) {
         List<Table.ForeignKey> references = change.kind == State.ERASE ? change.rel.table.foreignKeys() : List.of();
         if (!references.isEmpty()
                 && new Tables(plan, rows.present().before(target)).row(change.rel, change.row) instanceof Image child
                 && child.life().births().has(change.body.birth())) {
             references.forEach(reference -> require(
-                    !new PassedKeys(shown, rows.present()).hasPassedOnSince(target, child, reference),
+                    !new PassedKeys(shown, rows.present()).hasPassedOnSince(target, child, reference, restored),
                     () -> describe(change) + " would refer to another row of " + reference.parent() + " than it did"));
         }
     }

@@ -92,8 +92,23 @@ record Derivation(
             case UPDATE ->
                 new Tables(speaker.plan, tables.world, true)
                         .row(rel, witness.part().key());
-            case CORRECTION, CASCADE -> null;
+            case CORRECTION ->
+                isOfAnotherRow(name.getFirst())
+                        ? Merge.of(rel, witness.part().key(), witness.part().life())
+                        : null;
+            case CASCADE -> null;
         };
+    }
+
+    /** Whether a correction has only given this one's name to another row. */
+    private boolean isOfAnotherRow(Cell correction) {
+        List<Life> corrected = row(target.anchor).parts().stream()
+                .map(Image.Piece::life)
+                .filter(life -> life.marks.stream().anyMatch(mark -> mark.cell().isSameEdit(correction)))
+                .toList();
+        return !corrected.isEmpty()
+                && corrected.stream()
+                        .noneMatch(life -> life.birth.equals(witness.claim().birth()));
     }
 
     /** The value that counts in a cell: a loser if one is put in its place, else the winner. */

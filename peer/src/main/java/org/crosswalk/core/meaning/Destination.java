@@ -86,7 +86,13 @@ final class Destination {
                 && Derivation.hasBeenThere(target, witness)
                 && target.identity.stream().anyMatch(this::isCorrectedKey)
                 && (home.birth().origin() == target.peer
-                        || target.identity.stream().anyMatch(this::isCorrectedInTheRow));
+                        || target.identity.stream()
+                                .anyMatch(column -> isCorrectedInTheRow(column) || isRenamedHere(column)));
+    }
+
+    private boolean isRenamedHere(int column) {
+        return isCorrectedKey(column)
+                && translation.identity(column).cell().author().origin() == speaker.plan.self;
     }
 
     /** Whether the row itself has been corrected in what gives this column, and not only the name of a parent. */

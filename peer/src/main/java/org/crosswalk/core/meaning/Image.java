@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<List<Cell>> cells, Value[] values) {
     /** A life, and the key that it is stored under. */
-    public record Piece(List<Value> key, Life life) {}
+    public record Piece(List<Value> key, Life life) {
+        /** A row under a corrected key is also edited where it is stored, since its source may come to spell that key in another way. */
+        public boolean takesEdits() {
+            return life.isLive()
+                    || (life.isRekeyed
+                            && !life.statements.getFirst().isOwn()
+                            && !key.stream().allMatch(Value::isReal));
+        }
+    }
 
     /** One support. */
     public record Witness(Piece part, Statement statement) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
@@ -167,9 +168,8 @@ final class News {
     private void sendKey(Address to) {
         Cell latest = target.identity.stream()
                 .filter(destination::isCorrectedKey)
-                .map(column -> translation.identity(column).cell())
+                .map(this::correctedKey)
                 .max(Comparator.comparing(Cell::age))
-                .map(Cell::asCorrection)
                 .orElseThrow();
         for (int column : target.identity) {
             Value value = translation.identity(column).cell().value();
@@ -184,8 +184,7 @@ final class News {
                     && Unknown.CODE.is(value)
                     && to.key().contains(Unknown.usual(value));
             if (differs || destination.isCorrectedKey(column)) {
-                Cell edit =
-                        differs ? latest : translation.identity(column).cell().asCorrection();
+                Cell edit = differs ? latest : correctedKey(column);
                 say(
                         to,
                         target.formulas[column],
@@ -193,6 +192,12 @@ final class News {
                                 .by(edit.route().flagged(true, false), edit.taint()))));
             }
         }
+    }
+
+    private Cell correctedKey(int column) {
+        Translation.Result key = translation.identity(column);
+        return Objects.requireNonNullElse(
+                asCorrectedKey(key, target.formulas[column]), key.cell().asCorrection());
     }
 
     /** A copy knows that a correction has given it its key, since that may get home only by way of it. */

@@ -2,6 +2,8 @@ package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -13,11 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shown what readers see
  * @param whole the same peer with nothing hidden
+ * @param holders finds the keys of the rows that have, or have had, some values
  */
-public record PassedKeys(Tables shown, World whole) {
+public record PassedKeys(Tables shown, World whole, BiFunction<Access, List<Value>, List<List<Value>>> holders) {
+    public PassedKeys(Tables shown, World whole) {
+        this(shown, whole, shown::keys);
+    }
+
     /** What a new child's support notes of its parent: the birth of one that another peer may have renumbered unseen. */
     public static Stamps toNote(Image parent) {
-        return parent.own() == null && isEntered(parent) ? Stamps.of(parent.life().birth) : Stamps.NONE;
+        return (parent.own() == null || parent.rel().trust.acceptsAnyDeletes()) && isEntered(parent)
+                ? Stamps.of(parent.life().birth)
+                : Stamps.NONE;
     }
 
     /** A row that is only gathered from others is nothing but its key. */
@@ -82,13 +91,14 @@ public record PassedKeys(Tables shown, World whole) {
         return isAnother(left, newcomer, then);
     }
 
-    /** Whether a child that a transaction has ended would come back to a row that has taken its parent's number since. */
-    public boolean hasPassedOnSince(Tau txn, Image child, Table.ForeignKey reference) {
+    /** Whether a child that a transaction has ended would come back to a row that has taken its parent's number since. The rows of some births come back with it. */
+    public boolean hasPassedOnSince(Tau txn, Image child, Table.ForeignKey reference, Set<Tau> restored) {
         Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
         List<Cell> cells = cells(child, reference, access);
         return parent(shown, access, cells) instanceof Image holder
                 && taken(holder, access).isAfter(txn)
                 && parent(new Tables(shown.plan, whole.before(txn)), access, cells) instanceof Image former
+                && !restored.contains(former.life().birth)
                 && !Sameness.shareABirth(former, holder)
                 && shown.current(former) instanceof Image left
                 && isAnother(left, holder, shown);
@@ -122,9 +132,9 @@ public record PassedKeys(Tables shown, World whole) {
     /** A row of one of these births that has had the number, or null. */
     private @Nullable Image ghost(Stamps births, Access access, List<Cell> reference) {
         List<Value> spelled = reference.stream().map(Cell::value).toList();
-        for (List<Value> key : access.isKey() ? List.of(spelled) : shown.keys(access, spelled)) {
+        for (List<Value> key : access.isKey() ? List.of(spelled) : holders.apply(access, spelled)) {
             for (Life life : shown.world.state(access.rel(), key).lives(access.rel())) {
-                if (!life.isLive() && births.has(life.birth)) {
+                if (births.has(life.birth)) {
                     return shown.ghost(access.rel(), new Image.Piece(key, life));
                 }
             }

@@ -41,7 +41,19 @@ final class Sameness {
                 || (ghost.left.equals(life.since) && rel.naming != null);
         return !ghost.isDeleted
                 && (ghost.births.has(life.birth)
-                        || (haveMet && !ghost.isDead && !(ghost.isEdited() && hasMovedOn(world, rel, ghost))));
+                        || (haveMet
+                                && !ghost.isDead
+                                && !hasGotItsNameSince(life, ghost, rel)
+                                && !(ghost.isEdited() && hasMovedOn(world, rel, ghost))));
+    }
+
+    private static boolean hasGotItsNameSince(Life life, Life ghost, Rel rel) {
+        Claim last = ghost.statements.getFirst().claim();
+        return life.marks.stream()
+                .anyMatch(mark -> rel.isName(mark.column())
+                        && mark.stamp().isAfter(ghost.left)
+                        && last.cell(mark.column()) instanceof Cell name
+                        && name.value().equals(mark.cell().value()));
     }
 
     /** Whether a row was another than the ghost for as long as that lived, and has only taken over its name. */

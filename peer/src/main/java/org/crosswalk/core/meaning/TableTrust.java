@@ -49,6 +49,10 @@ final class TableTrust {
         return heeded.covers(stamp);
     }
 
+    boolean acceptsAnyDeletes() {
+        return !accepted.equals(Grants.NONE);
+    }
+
     boolean acceptsDeletesOf(Tau stamp) {
         return accepted.covers(stamp);
     }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,15 +69,17 @@ record PassedKeyFinder(
         long bulk = rows.bulkRead();
         rows.glance(() -> {
             Tables shown = visibility.tables();
+            PassedKeys passed = new PassedKeys(
+                    shown,
+                    rows.present(),
+                    (_, number) -> Lists.transform(
+                            blame.formerParents(reference.parent(), number.toArray(Value[]::new)),
+                            former -> former.key));
             if (shown.row(child.rel, child.key) instanceof Image image
                     && reference.child().of(image.values()) instanceof Value[] values
                     && mayHavePassedOn(image, reference)
-                    && new PassedKeys(shown, rows.present()).hasChangedHands(image, reference.declared())) {
-                return faults.add(fault(
-                        child,
-                        reference,
-                        values,
-                        new PassedKeys(shown, rows.present()).strayInsert(image, reference.declared())));
+                    && passed.hasChangedHands(image, reference.declared())) {
+                return faults.add(fault(child, reference, values, passed.strayInsert(image, reference.declared())));
             }
             return rows.bulkRead() == bulk;
         });
