@@ -137,7 +137,7 @@ public final class EditRunner {
         for (Draft child : drafts.all()) {
             for (Reference reference : constraints.of(child.rel).parents()) {
                 int[] columns = reference.child().columns();
-                if ((child.base == null || (child.isMoved() && !child.followsParents())) && !child.isDeleted) {
+                if ((child.base == null || (child.isMoved() && !child.hasTyped(columns))) && !child.isDeleted) {
                     noteParent(child, reference);
                 }
                 if (!child.isDeleted
