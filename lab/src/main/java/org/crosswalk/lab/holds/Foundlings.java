@@ -50,9 +50,15 @@ record Foundlings(Reading reading) {
                                 .anyMatch(
                                         column -> child.winner(column).author().origin() == taken.origin())
                         ? areEntered(meant, parent)
-                                && find(child, after(taken))
-                                        .filter(row -> row.at(row.rel().key).equals(child.at(row.rel().key)))
-                                        .isEmpty()
+                                && !(after(taken)
+                                                        .state(
+                                                                child.rel(),
+                                                                child.parts()
+                                                                        .getFirst()
+                                                                        .key())
+                                                        .live(child.rel())
+                                                instanceof Life kept
+                                        && kept.birth().equals(child.life().birth()))
                         : canBeToldApart(meant, parent, taken));
     }
 

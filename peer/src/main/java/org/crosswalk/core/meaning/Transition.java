@@ -298,6 +298,8 @@ final class Transition {
                         && next.settled.getFirst() instanceof Life successor
                         && successor.isLive()
                         && successor.birth.txn().equals(delete.latest())
+                        && named.birth.txn().isBefore(delete.latest())
+                        && !successor.isMoved()
                 ? successor.birth
                 : meant(delete);
     }
