@@ -3,6 +3,7 @@ package org.crosswalk.lab.faults;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,13 +28,25 @@ final class Logbook implements Follower.Listener {
     /** A query of every table, then the list of holds, then the query again. */
     record Look(long beganMs, Tables before, List<Hold> held, Tables after, long endedMs) {}
 
-    record Event(Step step, long atMs) {}
+    record Event(Step step, long atMs, Set<String> held) {
+        Event(Step step, long atMs) {
+            this(step, atMs, Set.of());
+        }
+    }
 
     /** An unbroken stream of changes, with the tables that it started from. */
-    record Stream(Tables start, long startMs, List<Event> events) {}
+    record Stream(Tables start, long startMs, List<Event> events, Set<String> held) {
+        Stream(Tables start, long startMs, List<Event> events) {
+            this(start, startMs, events, Set.of());
+        }
+    }
 
-    /** One state that a reader saw, no later than {@code atMs}. */
-    record View(Tables tables, long atMs) {}
+    /** One state that a reader saw, no later than {@code atMs}, with the transactions that are known to have been listed as held. */
+    record View(Tables tables, long atMs, Set<String> held) {
+        View(Tables tables, long atMs) {
+            this(tables, atMs, Set.of());
+        }
+    }
 
     /** {@code touched} are the peers that were down, or had a line cut. */
     record Fault(Harm harm, Set<String> touched, long fromMs, long toMs) {
@@ -54,9 +67,15 @@ final class Logbook implements Follower.Listener {
     final List<Sent> refusals = new CopyOnWriteArrayList<>();
 
     final List<Fault> faults = new CopyOnWriteArrayList<>();
+    /** A peer that has lagged is still behind for that long after its fault. */
+    final List<Fault> lags = new CopyOnWriteArrayList<>();
+
     final List<Wipe> wipes = new CopyOnWriteArrayList<>();
     /** By file: its report card at the start, and after each acknowledged transaction that was not lost with a disk. */
     final Map<Long, List<ReportCard>> histories = new ConcurrentSkipListMap<>();
+
+    /** The transactions of those cards that an undo has left. */
+    final Map<ReportCard, String> undos = new IdentityHashMap<>();
 
     private final Map<String, List<Look>> looks = new ConcurrentHashMap<>();
     private final Map<String, List<Stream>> streams = new ConcurrentHashMap<>();
@@ -150,10 +169,10 @@ final class Logbook implements Follower.Listener {
     /** Returns the tables at the stream's end. */
     static Tables replay(Stream stream, Consumer<View> reader) {
         Tables tables = stream.start().copy();
-        reader.accept(new View(tables, stream.startMs()));
+        reader.accept(new View(tables, stream.startMs(), stream.held()));
         for (Event event : List.copyOf(stream.events())) {
             tables.apply(event.step().changes());
-            reader.accept(new View(tables, event.atMs()));
+            reader.accept(new View(tables, event.atMs(), event.held()));
         }
         return tables;
     }

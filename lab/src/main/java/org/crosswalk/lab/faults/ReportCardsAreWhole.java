@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.model.value.Value;
@@ -35,6 +36,7 @@ record ReportCardsAreWhole() implements Checker {
                             histories,
                             view.tables(),
                             reached,
+                            card -> view.held().contains(logbook.undos.getOrDefault(card, "")),
                             text -> complain.accept("at " + view.atMs() + " ms, " + text));
                 }
             });
@@ -50,8 +52,8 @@ record ReportCardsAreWhole() implements Checker {
         });
     }
 
-    /** It is as the last of these transactions left it, but that later ones may have passed an undo which waits. */
-    private static boolean fits(ReportCard now, List<ReportCard> history) {
+    /** It is as the last of these transactions left it, but that later ones may have passed an undo which is listed as held. */
+    private static boolean fits(ReportCard now, List<ReportCard> history, Predicate<ReportCard> isOfHeldUndo) {
         ReportCard last = history.getLast();
         return now.equals(last)
                 || (now.pupils().equals(last.pupils())
@@ -60,11 +62,12 @@ record ReportCardsAreWhole() implements Checker {
                                 .allMatch(subject -> now.points()
                                                 .get(subject)
                                                 .equals(last.points().get(subject))
-                                        || wasUndone(now.points().get(subject), subject, history)));
+                                        || wasUndone(now.points().get(subject), subject, history, isOfHeldUndo)));
     }
 
-    /** Whether a mark was last changed by the undo of this value, and that is not the last transaction. */
-    private static boolean wasUndone(Value value, int subject, List<ReportCard> history) {
+    /** Whether a mark was last changed by a held undo of this value, and that is not the last transaction. */
+    private static boolean wasUndone(
+            Value value, int subject, List<ReportCard> history, Predicate<ReportCard> isOfHeldUndo) {
         List<ReportCard> cards =
                 history.stream().filter(card -> !card.equals(ReportCard.NONE)).toList();
         List<Value> marks =
@@ -75,7 +78,7 @@ record ReportCardsAreWhole() implements Checker {
         }
         return changed >= 2
                 && changed < cards.size() - 1
-                && cards.get(changed).equals(cards.get(changed - 2))
+                && isOfHeldUndo.test(cards.get(changed))
                 && marks.get(changed - 1).equals(value);
     }
 
@@ -87,13 +90,14 @@ record ReportCardsAreWhole() implements Checker {
             Map<Long, List<ReportCard>> histories,
             Tables tables,
             Map<Long, Integer> reached,
+            Predicate<ReportCard> isOfHeldUndo,
             Consumer<String> complain) {
         Map<Long, ReportCard> shown = ReportCard.allIn(tables);
         histories.forEach((file, history) -> {
             int before = reached.getOrDefault(file, 0);
             ReportCard now = shown.getOrDefault(file, ReportCard.NONE);
             OptionalInt next = IntStream.range(before, history.size())
-                    .filter(last -> fits(now, history.subList(0, last + 1)))
+                    .filter(last -> fits(now, history.subList(0, last + 1), isOfHeldUndo))
                     .findFirst();
             if (next.isEmpty()) {
                 complain.accept("file %d %s: %s after %s"

@@ -156,9 +156,11 @@ final class Secretary {
 
     private void undo(long file, ReportCard before) {
         if (last.remove(file) instanceof String transaction) {
-            send(
-                    List.of(new Edit.Undo(transaction, null, List.of())),
-                    _ -> logbook.history(file).add(before));
+            send(List.of(new Edit.Undo(transaction, null, List.of())), undo -> {
+                ReportCard again = new ReportCard(before.pupils(), before.marks());
+                logbook.history(file).add(again);
+                logbook.undos.put(again, undo);
+            });
         } else {
             work();
         }

@@ -89,7 +89,7 @@ final class VirtualSaboteur {
             case KILL -> either(isOther ? victim::cutPower : victim::kill, victim::start);
             case FREEZE ->
                 isOther
-                        ? on -> victim.lag(on ? Math.min(durationMs, LONGEST_LAG_MS) : 0)
+                        ? on -> lag(victim, Math.min(durationMs, LONGEST_LAG_MS), on)
                         : either(victim::pause, victim::resume);
             case ISOLATE -> isOther ? victim::setOffline : on -> cutAround(touched, on);
             case SPLIT -> on -> cutAround(touched, on);
@@ -114,6 +114,14 @@ final class VirtualSaboteur {
                 cluster.after(SETTLING_MS, mended);
             }
         });
+    }
+
+    private void lag(Host victim, int lagMs, boolean isOn) {
+        victim.lag(isOn ? lagMs : 0);
+        if (!isOn) {
+            logbook.lags.add(
+                    new Logbook.Fault(Harm.FREEZE, Set.of(victim.name()), logbook.nowMs(), logbook.nowMs() + lagMs));
+        }
     }
 
     private static MemoryStore backUp(Host host) {

@@ -4,16 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Step;
 
 /** The load of a {@link Trial} in virtual time, where a run repeats exactly and a killed peer may lose its unsynced writes. */
@@ -27,6 +33,9 @@ final class VirtualTrial implements Observer {
     private final Cluster cluster;
     private final Logbook logbook;
     private final Map<String, Workload> workloads = new HashMap<>();
+    /** By step that readers have yet to get: what was listed after its turn. */
+    private final Map<Step, Set<String>> heldAfter = new IdentityHashMap<>();
+
     private final Offices offices;
 
     private final VirtualSaboteur saboteur;
@@ -76,12 +85,31 @@ final class VirtualTrial implements Observer {
         if (!streams.isEmpty() && streams.getLast().events().isEmpty()) {
             streams.removeLast();
         }
-        streams.add(new Logbook.Stream(tables.copy(), logbook.nowMs(), new ArrayList<>()));
+        streams.add(new Logbook.Stream(tables.copy(), logbook.nowMs(), new ArrayList<>(), heldAt(peer)));
     }
 
     @Override
     public void stepped(String peer, Step step, Tables tables) {
-        logbook.stepped(peer, step);
+        logbook.streams(peer)
+                .getLast()
+                .events()
+                .add(new Logbook.Event(
+                        step, logbook.nowMs(), Objects.requireNonNullElse(heldAfter.remove(step), Set.of())));
+    }
+
+    @Override
+    public void turned(String peer, Engine engine, List<Step> steps) {
+        Set<String> held = steps.isEmpty() ? Set.of() : heldAt(peer);
+        steps.forEach(step -> heldAfter.put(step, held));
+    }
+
+    /** Only report cards are judged by it. */
+    private Set<String> heldAt(String peer) {
+        return !trial.ring().hasOffices()
+                ? Set.of()
+                : cluster.host(peer).engine().held(null, Integer.MAX_VALUE).stream()
+                        .map(Hold::transaction)
+                        .collect(Collectors.toUnmodifiableSet());
     }
 
     @Override

@@ -9,6 +9,9 @@ import org.crosswalk.model.api.Hold;
 
 /** Promise 2. However long one peer stays away, no wait names only others. */
 record WaitsNameAbsentPeers(long withinMs) implements Checker {
+    /** Until then a silent peer cannot be told from a slow one: a heartbeat, and four seconds of patience. */
+    private static final long UNNOTICED_MS = 5_000;
+
     @Override
     public List<String> peers(Ring ring) {
         return ring.namesWithLaptops();
@@ -17,13 +20,13 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
     @Override
     public void check(Logbook logbook, String peer, Consumer<String> complain) {
         for (Logbook.Look look : logbook.looks(peer)) {
-            List<String> absent = logbook.faults.stream()
+            List<String> absent = Stream.concat(logbook.faults.stream(), logbook.lags.stream())
                     .filter(fault -> fault.overlaps(look.beganMs() - withinMs, look.endedMs()))
                     .flatMap(fault -> fault.touched().stream())
                     .flatMap(away -> Stream.of(away, Offices.laptopOf(Ring.index(away))))
                     .toList();
             // One that is cut off itself cannot know better.
-            for (Hold hold : absent.contains(peer) || !isSteady(logbook, look) ? List.<Hold>of() : look.held()) {
+            for (Hold hold : absent.contains(peer) || hasJustLeft(logbook, look) ? List.<Hold>of() : look.held()) {
                 if (hold.reason().equals("waiting_for_peer")
                         && Collections.disjoint(absent, Splitter.on(' ').splitToList(hold.message()))) {
                     complain.accept("at %d ms only %s are away, but %s says: %s"
@@ -33,11 +36,10 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
         }
     }
 
-    /** No campus has just left or returned, which can delay the news of an earlier return. */
-    private boolean isSteady(Logbook logbook, Logbook.Look look) {
+    private static boolean hasJustLeft(Logbook logbook, Logbook.Look look) {
         return logbook.faults.stream()
-                .filter(fault -> logbook.ring.names().containsAll(fault.touched()))
-                .flatMap(fault -> Stream.of(fault.fromMs(), fault.toMs()))
-                .noneMatch(atMs -> atMs > look.beganMs() - withinMs && atMs <= look.endedMs());
+                .anyMatch(fault -> logbook.ring.names().containsAll(fault.touched())
+                        && fault.fromMs() > look.beganMs() - UNNOTICED_MS
+                        && fault.fromMs() <= look.endedMs());
     }
 }

@@ -34,6 +34,7 @@ final class Breaches {
         Snapshot now = reading.shown().now();
         now.rows().forEach(row -> addFaultsOfUnknowns(row, now, all));
         now.rows().forEach(row -> addPassedKeys(row, all));
+        now.rows().stream().flatMap(new KeptKeys(reading)::faults).forEach(all::add);
         Optional<Fault.Kind> first = all.stream().map(Fault::kind).min(Comparator.naturalOrder());
         return all.stream()
                 .filter(fault -> first.equals(Optional.of(fault.kind())))

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -25,7 +24,6 @@ import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Receiver;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.model.value.Tau;
-import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the transactions that show although they need a held one. */
@@ -34,51 +32,16 @@ record Followers(Reading reading) {
 
     /** Whether one updates a row and also ends its last support that shows. The rule allows holding it, and showing it. */
     boolean hasArguableOne() {
-        return mayReferToAKeptKey()
-                || inputsByTransaction().values().stream()
-                        .anyMatch(inputs -> inputs.stream()
-                                .anyMatch(input -> !input.isCounted()
-                                        && updatesAHeldRow(
-                                                input,
-                                                inputs,
-                                                row(
-                                                        input,
-                                                        reading.shown(),
-                                                        input.tau().txn().inRound(Tau.ROUNDS)))));
-    }
-
-    /** Whether one writes a child whose parent shows as another row than then had its key. A placeholder may stand for any key. */
-    private boolean mayReferToAKeptKey() {
         return inputsByTransaction().values().stream()
-                .flatMap(List::stream)
-                .anyMatch(child -> reading.whole()
-                        .inputs()
-                        .filter(parent -> mayRefer(child, parent))
-                        .anyMatch(parent ->
-                                row(parent, reading.whole(), child.tau().txn().inRound(Tau.ROUNDS))
-                                                instanceof Life meant
-                                        && row(parent, reading.shown(), Tau.NEVER) instanceof Life seen
-                                        && meant.since().isAfter(seen.since())
-                                        && !meant.births().any(seen.births()::has)));
-    }
-
-    private static boolean mayRefer(Input child, Input parent) {
-        return child.item().rel().table.foreignKeys().stream()
-                .filter(key -> key.parent().equals(parent.item().rel().table.name()))
-                .anyMatch(key -> key.columns().stream().anyMatch(column -> written(child, column) != null)
-                        && IntStream.range(0, key.columns().size())
-                                .noneMatch(place -> written(child, key.columns().get(place)) instanceof Value one
-                                        && written(parent, key.parentColumns().get(place)) instanceof Value other
-                                        && one.isReal()
-                                        && other.isReal()
-                                        && !one.equals(other)));
-    }
-
-    private static @Nullable Value written(Input input, int column) {
-        int place = input.item().rel().table.key().indexOf(column);
-        return place >= 0
-                ? input.item().key().get(place)
-                : input.body().cell(column) instanceof Cell cell ? cell.value() : null;
+                .anyMatch(inputs -> inputs.stream()
+                        .anyMatch(input -> !input.isCounted()
+                                && updatesAHeldRow(
+                                        input,
+                                        inputs,
+                                        row(
+                                                input,
+                                                reading.shown(),
+                                                input.tau().txn().inRound(Tau.ROUNDS)))));
     }
 
     List<Fault> faults() {

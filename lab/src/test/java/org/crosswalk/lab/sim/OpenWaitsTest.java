@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -52,8 +53,7 @@ class OpenWaitsTest {
     }
 
     @Test
-    @ExpectedToFail("only its origin can seal a transaction, and what carries its value waits with it")
-    void aPeerThatLeavesAmidACorrectionHoldsNobodyUp() {
+    void onlyWhatCarriesAnUnsealedCorrectionWaitsForItsAuthor() {
         Network network = Networks.of(
                 SCHEMA,
                 mapping("north", EXAM, "east", EXAM)
@@ -71,9 +71,18 @@ class OpenWaitsTest {
         cluster.runFor(500);
         cluster.host("east").kill();
         cluster.commit("north", null, List.of(update(exam, 1, 0, 2)));
+        cluster.commit("north", null, List.of(insert(exam, 3, 7)));
         cluster.runUntilQuiet();
 
-        assertThat(cluster.host("south").tables().rows("exam")).containsKey(List.of(value(2)));
+        Host south = cluster.host("south");
+        assertThat(south.tables().rows("exam").keySet()).map(List::getFirst).containsOnly(value(1), value(3));
+        assertThat(south.engine().held(null, 10))
+                .map(Hold::message)
+                .containsExactly("it waits for east", "it waits for east");
+        cluster.setCut("north", "east", false);
+        cluster.host("east").start();
+        cluster.runUntilQuiet();
+        assertThat(south.tables().rows("exam").keySet()).map(List::getFirst).containsOnly(value(2), value(3));
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a relay has taken shows or is listed without its origin, which leaves before it can seal. */
 class VanishingOriginTest implements Observer {
@@ -78,12 +77,19 @@ class VanishingOriginTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("an origin's transactions are sealed in their order, so a later one waits with an unfinished one")
-    void anUnfinishedFanOutKeepsNoLaterTransactionBack() {
+    void whatMayStillLackAPartNamesTheLaptopAndHoldsNobodyElseUp() {
         leaveDuringAFanOut();
 
-        assertThat(cluster.host("west").tables().rows("exam")).hasSize(1);
-        assertThat(cluster.host("campus").engine().held(null, 10)).hasSize(1);
+        cluster.commit("campus", null, List.of(insert(Networks.table(network, "campus", "exam"), 2)));
+        cluster.runUntilQuiet();
+
+        assertThat(cluster.host("west").tables().rows("exam")).containsOnlyKeys(List.of(List.of(Networks.value(2))));
+        assertThat(cluster.host("campus").engine().held(null, 10))
+                .map(Hold::message)
+                .containsExactly("it waits for laptop", "it waits for laptop");
+        assertThat(cluster.host("west").engine().held(null, 10))
+                .map(Hold::message)
+                .containsExactly("it waits for laptop");
     }
 
     @Test
