@@ -6,6 +6,7 @@
 
 **Cause.** A message names the transactions that it rests on only if they are unsealed, stuck, or hidden at its sender. A reader can also hide one that is none of these, because it needs another.
 
-**Fix.** While a peer knows of anything stuck, and for ten seconds after, it names every such transaction since the first stuck one (`StuckPeriod`). Readers wait only for those that they hide. A sender that has heard nothing of the outage still names none. Naming all, always, would cost a stamp for each joined row.
+**Fix.** A message names them all, and readers wait for those that they hide. In `count --peers 60 --rows 20000 --rate 1000 --seconds 5` that sends 257 bytes for a derived row and not 248, and allocates 0.5% more.
+At first they were named only while the sender knew of something stuck. But a wave can also wait for a seal, of which no page tells.
 
-**Test.** `2-an-exam-waits-with-a-visit-that-only-its-reader-hides`.
+**Test.** `2-an-exam-waits-with-a-visit-that-only-its-reader-hides`, `UnheardOutageTest`.

@@ -67,8 +67,7 @@ record CountedEvents(Batch batch, Rows rows, Visibility visibility) {
     }
 
     private Stream<Part.Count> uncoveredCounts(Tau txn, long tally) {
-        return Part.allOf(batch, txn).stream()
-                .filter(part -> !visibility.isPending(part.serial()))
+        return Part.someOf(batch, txn, serial -> !visibility.isPending(serial)).stream()
                 .flatMap(part -> part.counts().stream())
                 .filter(count -> count.tally() == tally);
     }

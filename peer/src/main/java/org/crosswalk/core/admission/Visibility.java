@@ -245,6 +245,11 @@ public final class Visibility implements Rows.Hiding, World {
                 || (OldScales.mayRescale(event) && isHeld(event));
     }
 
+    @Override
+    public Tau keptFrom(Row row) {
+        return new UnansweredUndos(rows, this, row).first();
+    }
+
     public LocalCopies copies() {
         return new LocalCopies(plan, rows, this);
     }
@@ -256,8 +261,11 @@ public final class Visibility implements Rows.Hiding, World {
     public State state(Row row) {
         if (row.shownState == null) {
             Set<Event> exceptions = matches.exceptions(row);
-            row.shownState =
-                    exceptions.isEmpty() && hidesNothing(row) ? row.state() : fold(row, exceptions, (_, _) -> {});
+            row.shownState = new UnansweredUndos(rows, this, row)
+                    .filled(
+                            exceptions.isEmpty() && hidesNothing(row)
+                                    ? row.state()
+                                    : fold(row, exceptions, (_, _) -> {}));
         }
         return row.shownState;
     }
@@ -277,7 +285,7 @@ public final class Visibility implements Rows.Hiding, World {
         fold(row, matches.exceptions(row), visitor);
     }
 
-    /** The caller has brought back the row's whole archive. Counted claims are left as their events say. */
+    /** The caller has brought back the row's archive from this tau on. Counted claims are left as their events say. */
     State stateBefore(Row row, Tau tau) {
         return fold(row, Set.of(), tau, (_, _) -> {});
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param launched from a peer with one neighbour: all of its transactions up to this one have been queued. To a laptop: likewise
  *     those of the wave's origin
- * @param rests unsettled transactions that brought the rows which were looked up
+ * @param rests the transactions that brought the rows which were looked up
  */
 public record Message(
         int flags,

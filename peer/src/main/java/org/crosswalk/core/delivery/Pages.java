@@ -175,11 +175,6 @@ public final class Pages {
         return page(wave.origin()).isStuck(wave);
     }
 
-    /** False if no wave of any origin is stuck. */
-    public boolean hasNotices() {
-        return followers.noticeBytes() > 0;
-    }
-
     /** Of a wave that is stuck, after all answers that are known. */
     public byte[] notices(Tau wave) {
         return refinements.refine(wave, published(wave));

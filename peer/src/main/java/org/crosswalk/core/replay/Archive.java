@@ -55,11 +55,13 @@ public final class Archive {
     void putAway(Row row, Rows.Hiding hiding) {
         List<Event> events = row.events;
         boolean keepsPending = events.size() < SEGMENTS_IN_HAND * segment;
+        Tau kept = hiding.keptFrom(row);
         int from = 0;
         for (int end = 1; end < events.size() && events.size() - from > segment + segment / 2; end++) {
             Event last = events.get(end - 1);
             if (!last.stands()
                     || hiding.alters(last)
+                    || last.tau.isAtLeast(kept)
                     || (keepsPending ? hiding.isPending(last.born) : hiding.isPreviewed(last.born))) {
                 break;
             } else if (end - from >= segment && !events.get(end).tau.equals(last.tau)) {

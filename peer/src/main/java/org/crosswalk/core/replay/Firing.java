@@ -154,7 +154,6 @@ public final class Firing {
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
-        inherited.removeIf(replay.rows.mayBeHidden.negate());
         run.slice.restAllOn(inherited);
         return run.slice.summed();
     }
@@ -187,6 +186,8 @@ public final class Firing {
         private final BiConsumer<Integer, Stamps> rests = this::restOn;
         /** The tau from which each speaker has been run. */
         private final Map<Key, Tau> done = new HashMap<>();
+        /** The other spellings of their keys. */
+        private final Map<Key, Set<Row>> siblings = new HashMap<>();
 
         Run(Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
             this.bounds = bounds;
@@ -197,7 +198,7 @@ public final class Firing {
         /** Returns the other spellings of its key. */
         Set<Row> rerun(Key speaker, Cause cause) {
             if (done.getOrDefault(speaker, Tau.NEVER).isAtMost(cause.from) || wasRunByOthers(speaker, cause.from)) {
-                return Set.of();
+                return siblings.getOrDefault(speaker, Set.of());
             }
             Row row = replay.rows.get(speaker);
             Rerun rerun = runFrom(row, cause.from);
@@ -206,8 +207,9 @@ public final class Firing {
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
             leave(speaker, rerun, cause.edit);
-            if (rerun.siblings().isEmpty()) {
-                done.put(speaker, cause.from);
+            done.put(speaker, cause.from);
+            if (!rerun.siblings().isEmpty()) {
+                siblings.put(speaker, rerun.siblings());
             }
             return rerun.siblings();
         }
@@ -271,9 +273,10 @@ public final class Firing {
             }
         }
 
+        /** However long ago one was settled here, it may still wait at a reader. */
         private void restOn(int peer, Stamps transactions) {
             for (int i = 0; i < transactions.size(); i++) {
-                if (replay.rows.mayBeHidden.test(transactions.get(i))) {
+                if (!transactions.get(i).isOld()) {
                     slice.restOn(peer, transactions.get(i));
                 }
             }

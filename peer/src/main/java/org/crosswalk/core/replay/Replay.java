@@ -100,9 +100,7 @@ public final class Replay {
 
     /** One for work that lasts many turns, on a branch of the store. */
     public Replay branch(Batch batch, Limits limits) {
-        Replay branch = new Replay(plan, batch, limits, this);
-        branch.rows.mayBeHidden = rows.mayBeHidden;
-        return branch;
+        return new Replay(plan, batch, limits, this);
     }
 
     /** After a branch's writes have been taken over. Returns the work that it has left, as this one's. */

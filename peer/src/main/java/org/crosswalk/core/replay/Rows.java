@@ -40,6 +40,11 @@ public final class Rows {
         default boolean alters(Event event) {
             return false;
         }
+
+        /** The tau from which readers need all of a row's events in hand. */
+        default Tau keptFrom(Row row) {
+            return Tau.NEVER;
+        }
     }
 
     /** A page of wide rows ends early, so only an empty one is the last. */
@@ -57,9 +62,6 @@ public final class Rows {
     public Hiding hiding;
     /** Whether a transaction is unsealed or stuck, or waits here. */
     public Predicate<Tau> isUnsettled = _ -> false;
-
-    /** Whether some reader, here or elsewhere, may not see a transaction yet. */
-    public Predicate<Tau> mayBeHidden = _ -> false;
 
     final Occurrences occurrences;
     final Indexes indexes;

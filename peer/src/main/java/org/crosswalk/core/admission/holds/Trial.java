@@ -232,9 +232,11 @@ final class Trial {
         for (Part.Count count : part.counts()) {
             Row row = rows.get(count.row());
             if (count.more() < 0
+                    && !take(row).mayLoseLastMatch
                     && visibility.hasHolds()
                     && visibility.pendingWave(part.serial()) instanceof Tau wave
                     && visibility.matches().mayTip(count, false)) {
+                take(row).mayLoseLastMatch = true;
                 observer.beforeLastMatchEnds(row, wave, related);
             }
             if (isOneMatchOfMany(part, count, row)) {

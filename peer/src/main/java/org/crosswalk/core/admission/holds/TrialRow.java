@@ -34,6 +34,8 @@ final class TrialRow {
     boolean isWritten;
 
     boolean isGathered;
+    /** The observer has been told so. */
+    boolean mayLoseLastMatch;
 
     /** The children that an own transaction leaves without a parent here, and is not refused for. */
     List<Row> leftToHolds = List.of();

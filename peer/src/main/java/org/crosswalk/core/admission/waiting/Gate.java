@@ -42,7 +42,6 @@ public final class Gate implements Pages.Listener {
     private final Completeness completeness;
     private final Decision decision;
 
-    private final StuckPeriod stuckPeriod = new StuckPeriod();
     private boolean isLoaded;
     private boolean hasNews;
     private long nowMs;
@@ -80,7 +79,6 @@ public final class Gate implements Pages.Listener {
                 visibility::trim);
         isLoaded = true;
         rows.isUnsettled = this::isUnsettled;
-        rows.mayBeHidden = txn -> stuckPeriod.includes(txn) || isUnsettled(txn);
         pages.listener = this;
         pages.forEachOpen(this::noticed);
         waves.relist(this::wake);
@@ -89,7 +87,6 @@ public final class Gate implements Pages.Listener {
     public void beginTurn(long nowMs, boolean isRecovering) {
         this.nowMs = nowMs;
         this.isRecovering = isRecovering;
-        stuckPeriod.beginTurn(nowMs, pages.hasNotices() || waves.hasParked());
         visibility.trim();
         waves.trim();
         staleRows.trim();
@@ -293,9 +290,7 @@ public final class Gate implements Pages.Listener {
             wave.hasNotices = isStuck;
             wave.doubt();
         }
-        if (isStuck) {
-            stuckPeriod.noteStuck(stamp);
-        } else {
+        if (!isStuck) {
             completeness.noLongerStuck(stamp);
         }
     }

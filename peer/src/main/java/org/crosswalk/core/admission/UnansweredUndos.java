@@ -1,0 +1,147 @@
+package org.crosswalk.core.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A neighbour that has heard of an own update may stop giving the value that this replaced. It gives that again once it hears of the undo.
+ * An own edit shows at once, so until then readers see what the neighbour gave before the update.
+ */
+record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
+    /** One cell of one source's statement, and the item in which the update was made. */
+    private record Gap(Row edited, Tau update, long source, int column) {}
+
+    /** From this tau on, the row's events are needed to tell a gap. */
+    Tau first() {
+        return gaps().stream().map(Gap::update).reduce(Tau.NEVER, Tau::min);
+    }
+
+    /** Takes the fold of the events that show. */
+    State filled(State folded) {
+        List<Gap> gaps = gaps();
+        for (int i = 0; i < folded.inputs().size(); i++) {
+            if (folded.inputs().get(i) instanceof Statement input
+                    && input.claim().is(Claim.MOVED)
+                    && !input.isOwn()) {
+                addGapsOfMoved(input, gaps);
+            }
+        }
+        State state = folded;
+        for (Gap gap : gaps) {
+            state = filled(state, gap);
+        }
+        return state;
+    }
+
+    private List<Gap> gaps() {
+        List<Gap> gaps = new ArrayList<>(0);
+        for (int at = 0; at < row.events.size(); at++) {
+            Event event = row.events.get(at);
+            if (event.kind == State.UNDO && !row.rel.isBindings() && visibility.shows(event)) {
+                addGaps(
+                        event.body.latest(),
+                        row.events.subList(0, at),
+                        row.events.subList(at + 1, row.events.size()),
+                        gaps);
+            }
+        }
+        return gaps;
+    }
+
+    private void addGaps(Tau update, List<Event> beforeUndo, List<Event> afterUndo, List<Gap> gaps) {
+        List<Event> between = beforeUndo.reversed().stream()
+                .takeWhile(event -> event.tau.isAtLeast(update))
+                .toList();
+        plainColumns()
+                .filter(column -> between.stream()
+                        .anyMatch(event -> event.kind == State.EDIT
+                                && event.txn.equals(update)
+                                && event.body.cell(column) != null))
+                .forEach(column -> between.stream()
+                        .filter(event -> event.feed() > 1
+                                && !event.tau.isEdition()
+                                && restates(event, column)
+                                && isOnlyEcho(event.body.cell(column), update))
+                        .filter(event -> afterUndo.stream()
+                                .noneMatch(answer -> answer.source == event.source
+                                        && restates(answer, column)
+                                        && visibility.shows(answer)))
+                        .forEach(event -> gaps.add(new Gap(row, update, event.source, column))));
+    }
+
+    /** The update and its undo are under the key that the row had then. */
+    private void addGapsOfMoved(Statement moved, List<Gap> gaps) {
+        plainColumns().forEach(column -> {
+            if (moved.claim().cell(column) instanceof Cell echo
+                    && echo.isCorrection()
+                    && !visibility.isRemote(echo.author())) {
+                rows
+                        .find(
+                                row.rel.byBirth,
+                                List.of(Rel.entryOfBirth(moved.claim().birth())),
+                                null,
+                                Integer.MAX_VALUE)
+                        .stream()
+                        .filter(former -> !former.id.equals(row.id) && showsUndo(former, echo.author()))
+                        .forEach(former -> gaps.add(new Gap(former, echo.author(), moved.source(), column)));
+            }
+        });
+    }
+
+    private boolean showsUndo(Row item, Tau update) {
+        rows.reach(item, update);
+        return item.events.stream()
+                .anyMatch(event ->
+                        event.kind == State.UNDO && event.body.latest().equals(update) && visibility.shows(event));
+    }
+
+    /** A row never lacks its name or a reference. */
+    private IntStream plainColumns() {
+        Rel rel = row.rel;
+        return IntStream.range(0, rel.width)
+                .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column] && !rel.isName(column));
+    }
+
+    private static boolean restates(Event event, int column) {
+        return !event.counted
+                && (event.kind == State.START || (event.kind == State.CHANGE && event.body.cell(column) != null));
+    }
+
+    private static boolean isOnlyEcho(@Nullable Cell said, Tau update) {
+        return said == null
+                || said.equals(Cell.GONE)
+                || (said.author().equals(update) && isOnlyEcho(said.next(), update));
+    }
+
+    private State filled(State state, Gap gap) {
+        if (!(state.statementOf(gap.source) instanceof Statement now)
+                || !isOnlyEcho(now.claim().cell(gap.column), gap.update)) {
+            return state;
+        }
+        rows.reach(gap.edited, gap.update);
+        Claim claim = now.claim();
+        for (Statement old : visibility.stateBefore(gap.edited, gap.update).inputs()) {
+            if (old.source() >> Integer.SIZE == gap.source >> Integer.SIZE
+                    && old.claim().birth().equals(claim.birth())
+                    && old.claim().route().equals(claim.route())
+                    && (old.source() == gap.source || claim.cell(gap.column) != null)
+                    && old.claim().cell(gap.column) instanceof Cell replaced) {
+                Cell[] cells = new Cell[row.rel.width];
+                cells[gap.column] = replaced;
+                return state.next(row.rel, state.txn(), gap.source, State.CHANGE, Claim.patch(claim.birth(), 0, cells));
+            }
+        }
+        return state;
+    }
+}
