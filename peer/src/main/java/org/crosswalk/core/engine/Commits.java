@@ -109,6 +109,12 @@ final class Commits {
             isAccepted = false;
         }
         core.batch.paceBy(() -> {});
+        if (isAccepted) {
+            refusal = core.holds.settleOwn(
+                    attempt.result().arrival().main(),
+                    attempt.result().request().terms().orHold());
+            isAccepted = refusal == null;
+        }
         if (!isAccepted) {
             core.holds.dropOwn();
             attempt.undo(core.gate);

@@ -194,7 +194,7 @@ public final class Holds {
         }
     }
 
-    /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #showOwn} must follow. */
+    /** Refuses an own transaction if it breaks a rule under the present holds. Otherwise {@link #settleOwn} must follow. */
     public Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold) {
         return checks.tryOwn(write, orHold);
     }
@@ -204,8 +204,23 @@ public final class Holds {
         trial.end();
     }
 
+    /** Tries the holds again that it disturbs. It is refused after all if it would then be held itself. Otherwise {@link #showOwn} must follow. */
+    public Outcome.@Nullable Refused settleOwn(PendingWrite write, boolean orHold) {
+        // Without holds, nothing reads them before the transaction is filed.
+        if (visibility.hasHolds() || trial.rows().stream().anyMatch(item -> !item.leftToHolds.isEmpty())) {
+            write.saveParts(batch);
+        }
+        decide(List.of(write));
+        if (orHold || !(settlement.faultOf(write.wave()) instanceof Fault fault)) {
+            return null;
+        }
+        settlement.takeBack();
+        return new Outcome.Refused(
+                fault.reason(), "it would change which transactions are held, and then " + fault.message());
+    }
+
     public void showOwn(PendingWrite write) {
-        settle(List.of(write));
+        conclude(List.of(write));
     }
 
     /** After rows were uncovered without a trial, as in a recovery. It also counts the placeholders anew. */
@@ -263,8 +278,17 @@ public final class Holds {
     }
 
     private void settle(List<PendingWrite> writes) {
+        decide(writes);
+        conclude(writes);
+    }
+
+    private void decide(List<PendingWrite> writes) {
         trial.observer.uncovered(writes);
-        stepMaker.publish(writes, settlement.settle(writes, writes.isEmpty() ? () -> {} : withinAStep()));
+        settlement.decide(writes, writes.isEmpty() ? () -> {} : withinAStep());
+    }
+
+    private void conclude(List<PendingWrite> writes) {
+        stepMaker.publish(writes, settlement.conclude());
         ChangedByUpgrade list = new ChangedByUpgrade(batch);
         if (list.takeAnyOf(writes)) {
             StepMaker.forEachChange(

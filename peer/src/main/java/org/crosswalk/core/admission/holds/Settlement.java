@@ -23,6 +23,7 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Brings a trial to its end: holds and lifts until the rows have no fault, and stores the holds that are left. */
 final class Settlement {
@@ -45,6 +46,8 @@ final class Settlement {
 
     /** What has last kept each of the others from being lifted. */
     private final Map<Tau, Fault> kept = new HashMap<>();
+    /** The writers whose standing holds it has removed. */
+    private Set<Tau> released = new HashSet<>();
 
     Settlement(
             Rows rows,
@@ -71,7 +74,12 @@ final class Settlement {
      * @param putOffSome leaves some of the disturbed holds for later steps
      */
     Set<Tau> settle(List<PendingWrite> writes, Runnable putOffSome) {
-        Set<Tau> released = new HashSet<>();
+        decide(writes, putOffSome);
+        return conclude();
+    }
+
+    /** Holds and lifts. {@link #conclude} or {@link #takeBack} must follow. */
+    void decide(List<PendingWrite> writes, Runnable putOffSome) {
         Set<Tau> uncovered = new HashSet<>();
         writes.forEach(write ->
                 write.transactions().stream().filter(visibility::isStrict).forEach(uncovered::add));
@@ -101,21 +109,43 @@ final class Settlement {
                 hold(faults);
             }
         }
+    }
+
+    /** Why it has decided to hold a writer, or null. */
+    @Nullable
+    Fault faultOf(Tau writer) {
+        return tried.get(writer) instanceof List<Fault> faults ? faults.getFirst() : null;
+    }
+
+    /** Stores the holds, and returns the writers whose standing ones are lifted. */
+    Set<Tau> conclude() {
         store();
-        released.removeAll(tried.keySet());
+        Set<Tau> lifted = released;
+        lifted.removeAll(tried.keySet());
+        released = new HashSet<>();
+        forgetTried();
+        return lifted;
+    }
+
+    /** The caller takes back the batch. */
+    void takeBack() {
+        trial.setHeld(List.copyOf(tried.keySet()), false);
+        trial.setHeld(released, true);
+        released = new HashSet<>();
+        forgetTried();
+    }
+
+    private void forgetTried() {
         tried.clear();
         kept.clear();
         needless.clear();
-        return released;
     }
 
     /** The rule begins with nothing held, so all that can bear on each other are tried together. */
     private void startOver(List<Tau> removed) {
         List<Tau> all = new ArrayList<>(tried.keySet());
         all.addAll(removed);
-        tried.clear();
-        kept.clear();
-        needless.clear();
+        forgetTried();
         trial.setHeld(all, false);
     }
 

@@ -217,8 +217,14 @@ final class StandingHolds {
     }
 
     private void remove(Tau writer, Footprint footprint) {
+        boolean wasPutOff = putOff.remove(writer);
+        batch.onUndo(() -> {
+            note(writer, footprint);
+            if (wasPutOff) {
+                putOff.add(writer);
+            }
+        });
         batch.delete(key(writer));
-        putOff.remove(writer);
         forEachEntry(writer, footprint, batch::delete);
         if (firstOfOrigin.remove(writer.origin(), writer)) {
             batch.scan(prefix(HOLDS), key(writer), (key, _) -> {
