@@ -1,4 +1,4 @@
-# Open: a transaction shows without the delete that an absent laptop has to accept
+# A transaction showed without the delete that an absent laptop had to accept
 
 **Found by** a tester who had not written the code.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only a row's origin turns an accepted delete into an end, and no wave waited for a laptop.
 
-**A fix that was undone.** In 5c24ef32 a wave waited for a laptop that may accept one of its deletes. A tester found that the campus then showed the deleted student for as long as the laptop was away, so what it entered for her meanwhile landed on her number's next owner, for good. That was no better. The wait needs a child to name its parent's birth in that case too.
+**Fix.** A wave waits for a laptop that may accept one of its deletes (`AcceptedDeletes`).
 
-**Test.** `2-a-moved-exam-waits-for-the-laptop-that-entered-it` and `2-a-newcomer-waits-with-a-delete-that-a-laptop-must-accept` are expected to fail.
+That alone was tried in 5c24ef32, and undone. The campus then shows the deleted student for as long as the laptop is away, and what it entered for her showed with her number's next owner at the peer that had deleted her.
+An absent campus had the same effect. So wherever she has gone, another origin's wave that writes under her key, or refers to it, now waits too (`StaleRows`). Once the delete is accepted, the usual rules apply: the correction is an orphan, and the exam is held.
+
+**Test.** `2-a-moved-exam-waits-for-the-laptop-that-entered-it`, `2-a-newcomer-waits-with-a-delete-that-a-laptop-must-accept`, and the two scenarios named `4-*-whose-delete-waits-*`.

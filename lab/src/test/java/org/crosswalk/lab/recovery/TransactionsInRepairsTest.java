@@ -40,6 +40,38 @@ class TransactionsInRepairsTest {
     }
 
     @Test
+    void aNeighbourThatLeavesBeforeItsLastAnswerHoldsNoOtherUp() {
+        Exams net = new Exams("north>relay relay>south relay>west");
+        net.host("relay").wipe();
+        enter(net, "north", 1);
+        net.host("relay").start();
+        assertThat(net.cluster.runUntil(() -> !net.host("relay").core().isRecovering(), Cluster.QUIET_MS))
+                .isTrue();
+        net.host("west").kill();
+
+        enter(net, "north", 2);
+
+        requireAllAt(net, "south", 2);
+        net.start("west");
+        requireAllAt(net, "west", 2);
+    }
+
+    /** The exam had passed north, whose repair then waits for it. The answer cannot get back there. */
+    @Test
+    void aWaitEndsWithItsCauseAlthoughTheWayToTheRepairsOriginIsCut() {
+        Exams net = new Exams("north>a a>b b>south");
+        cut(net, "b", "south", true);
+        net.enter("north", "exam", 1);
+        net.cluster.runFor(500);
+        net.wipe("north");
+        cut(net, "a", "b", true);
+
+        cut(net, "b", "south", false);
+
+        requireAllAt(net, "south", 1);
+    }
+
+    @Test
     void repairsThatHaveGoneIntoEachOtherEnd() {
         Exams net = new Exams("north>a a>b b>c c>south south>c c>b b>a a>north");
         List.of("a", "b", "c").forEach(peer -> net.host(peer).wipe());
@@ -101,9 +133,7 @@ class TransactionsInRepairsTest {
     }
 
     /** South has shown the exam by the direct way, and the relay's repair brings it once more. */
-    @Test
-    @ExpectedToFail("what a repair repeats waits until that repair is sealed")
-    void aRecoveredPeerAnswersAlthoughAnAbsentPeersRepairRepeatsWhatItHadShown() {
+    private static Exams loseSouthsDiskAmidAnAbsentPeersRepair() {
         Exams net = new Exams("north>south north>relay relay>east east>south");
         net.host("relay").wipe();
         enter(net, "north", 1);
@@ -111,8 +141,29 @@ class TransactionsInRepairsTest {
         net.cluster.runUntil(() -> !net.host("east").core().images().isEmpty(), Cluster.QUIET_MS);
         net.host("relay").kill();
         net.cluster.runUntilQuiet();
-        net.wipe("south");
+        net.host("south").wipe();
+        net.host("south").start();
         net.cluster.runFor(30_000);
+        return net;
+    }
+
+    @Test
+    void aRecoveredPeerServesNoReadWithoutWhatItHadShown() {
+        Exams net = loseSouthsDiskAmidAnAbsentPeersRepair();
+
+        assertThat(net.host("south").engine().status())
+                .satisfiesAnyOf(
+                        status -> assertThat(status.waitingFor()).containsExactly("relay"),
+                        _ -> requireAllAt(net, "south", 1));
+        net.start("relay");
+        assertThat(net.host("south").engine().status().state()).isEqualTo("ready");
+        requireAllAt(net, "south", 1);
+    }
+
+    @Test
+    @ExpectedToFail("what a repair repeats waits until that repair is sealed")
+    void aRecoveredPeerAnswersAlthoughAnAbsentPeersRepairRepeatsWhatItHadShown() {
+        Exams net = loseSouthsDiskAmidAnAbsentPeersRepair();
 
         assertThat(net.host("south").engine().status().state()).isEqualTo("ready");
         assertThat(net.count("south", "exam")).isEqualTo(1);

@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission;
 
 import java.util.Arrays;
+import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
@@ -35,7 +36,8 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
     /** An end excuses only if it ends every copy, and a delete not while its row's origin may yet accept it. */
     public static @Nullable Excuse of(Plan plan, Change change, Tau edit, int via) {
         if ((change.kind == State.END && change.body.root().isNone())
-                || (change.kind == State.ERASE && (mayBeAccepted(plan, change) || isNullOnItsWay(plan, change)))
+                || (change.kind == State.ERASE
+                        && (AcceptedDeletes.mayFollow(plan, change) || isNullOnItsWay(plan, change)))
                 || onlyRepeatsValues(change)) {
             return null;
         }
@@ -83,17 +85,6 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
     /** Anywhere but at its row's home, a NULL that is passed on for those who accept it clears nothing. */
     private static boolean isNullOnItsWay(Plan plan, Change erasure) {
         return erasure.body.cells().length > 0 && erasure.body.birth().origin() != plan.self;
-    }
-
-    private static boolean mayBeAccepted(Plan plan, Change erasure) {
-        int home = erasure.body.birth().origin();
-        var peer = plan.network.peers().get(plan.atlas.numbers.name(home));
-        String author = plan.atlas.numbers.name(erasure.tau.origin());
-        return peer != null
-                && home != plan.self
-                && home != erasure.tau.origin()
-                && peer.tables().keySet().stream()
-                        .anyMatch(table -> peer.trust().acceptsDeletes(table, author));
     }
 
     /** An edit has left a copy of what it removes. Nothing else that it brings to this table by the same way counts then. */

@@ -1,12 +1,15 @@
 package org.crosswalk.core.delivery;
 
+import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.crosswalk.core.delivery.Refinements.Kind;
 import org.crosswalk.core.delivery.Refinements.Refinement;
 import org.crosswalk.model.value.Tau;
@@ -43,6 +46,9 @@ final class LateAnswers {
     /** Those with answers that may yet be sealed without ever having notices here. */
     private final Set<Tau> unsealed = new TreeSet<>();
 
+    /** By stuck repair, the messages that it waits for, once somebody has asked. */
+    private final Map<Tau, Supplier<Set<Long>>> tokensOfRepairs = new TreeMap<>();
+
     private long nowMs;
 
     LateAnswers(Pages pages, Refinements refinements, Followers followers) {
@@ -54,6 +60,7 @@ final class LateAnswers {
     /** Once the pages are loaded. */
     void load() {
         refinements.forEachWave(this::lookLater);
+        pages.forEachOpen(this::noteIfRepair);
     }
 
     void beginTurn(long beginMs) {
@@ -64,8 +71,26 @@ final class LateAnswers {
         return toLookAt.isEmpty() && refined.isEmpty();
     }
 
-    /** This peer has given or got it. */
+    private void noteIfRepair(Tau wave) {
+        if (wave.isRepair()) {
+            tokensOfRepairs.put(
+                    wave,
+                    Suppliers.memoize(
+                            () -> pages.isStuck(wave) ? tokens(wave, refinements.of(wave, Kind.SPREAD)) : Set.of()));
+        }
+    }
+
+    /** This peer has given or got it. A repair also waits for the messages of other waves that had passed through the lost disk. */
     void addOwn(Refinement answer) {
+        keep(answer);
+        tokensOfRepairs.forEach((repair, tokens) -> {
+            if (!repair.equals(answer.wave()) && tokens.get().contains(answer.token())) {
+                keep(new Refinement(repair, answer.token(), answer.notices()));
+            }
+        });
+    }
+
+    private void keep(Refinement answer) {
         if (isOpen(answer.wave())) {
             refinements.add(answer, Kind.OWN);
             lookLater(answer.wave());
@@ -81,6 +106,7 @@ final class LateAnswers {
 
     /** The page says something new of a wave. */
     void entered(Tau wave, boolean isStuck) {
+        noteIfRepair(wave);
         if (!isStuck) {
             forget(wave);
         } else if (refinements.hasAny(wave.origin())) {
@@ -111,6 +137,7 @@ final class LateAnswers {
 
     private void forget(Tau wave) {
         refinements.drop(wave);
+        tokensOfRepairs.remove(wave);
         toLookAt.remove(wave);
         looks.remove(wave);
         refined.remove(wave);
@@ -143,16 +170,23 @@ final class LateAnswers {
             return;
         }
         List<Refinement> known = refinements.of(wave, Kind.SPREAD);
-        Set<Long> unanswered = new HashSet<>(Notice.tokensOf(pages.published(wave)));
-        known.forEach(answer -> unanswered.addAll(Notice.tokensOf(answer.notices())));
+        Set<Long> unanswered = tokens(wave, known);
         known.forEach(answer -> unanswered.remove(answer.token()));
         own.stream().filter(answer -> unanswered.contains(answer.token())).forEach(answer -> spread(answer, null));
+    }
+
+    /** Of all messages that a stuck wave's page, or one of these answers, names. */
+    private Set<Long> tokens(Tau wave, List<Refinement> answers) {
+        Set<Long> tokens = new HashSet<>(Notice.tokensOf(pages.published(wave)));
+        answers.forEach(answer -> tokens.addAll(Notice.tokensOf(answer.notices())));
+        return tokens;
     }
 
     /** Returns whether it is new. */
     private boolean spread(Refinement answer, @Nullable Link teller) {
         boolean isNew = refinements.add(answer, Kind.SPREAD);
         if (isNew) {
+            noteIfRepair(answer.wave());
             refined.add(answer.wave(), nowMs);
             followers.pass(pages.page(answer.wave().origin()), answer, teller);
         }

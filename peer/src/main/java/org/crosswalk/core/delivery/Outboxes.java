@@ -33,6 +33,7 @@ public final class Outboxes {
     /** An entry that no debt names is left to the disk if so many are ahead of it. */
     private static final int MOST_UNSENT_IN_HEAP = 100;
 
+    private final Plan plan;
     private final int self;
     private final boolean isLaptop;
     /** The largest own wave counts for no more, so that it cannot keep all other commits waiting. The others count in full. */
@@ -68,6 +69,7 @@ public final class Outboxes {
             boolean isLaptop,
             int mostOfOneWave,
             LongSupplier clockMs) {
+        this.plan = plan;
         self = plan.self;
         this.isLaptop = isLaptop;
         this.mostOfOneWave = mostOfOneWave;
@@ -165,8 +167,13 @@ public final class Outboxes {
         Message message = new Message(flags | first, wave, launched(link, wave), rests, changes, note);
         byte[] body = message.encode();
         long seq = order.take(link, message, link.isBehind() && cause != null && !link.isLaptop && !isLaptop);
-        Entry entry = trees.add(
-                link, seq, link.isLaptop ? null : cause, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
+        boolean isAwaited = !link.isLaptop
+                || ((flags & Message.REPAIR) == 0
+                        && changes.stream()
+                                .anyMatch(change -> change.txn.equals(wave)
+                                        && AcceptedDeletes.isAwaitedFrom(link.peer, plan, change)));
+        Entry entry =
+                trees.add(link, seq, isAwaited ? cause : null, changes.size() + 1, (flags & Message.REPAIR) != 0, body);
         entry.awaitedBy = link.isLaptop && wave.origin() == link.peer && !entry.isRepair ? cause : null;
         syncUnlessRecovering();
         link.pace.noteQueued(entry.weight);

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.admission.reach.Guards;
+import org.crosswalk.core.admission.reach.Reach;
+import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Head;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.State;
@@ -49,9 +53,39 @@ final class NoticeWriter {
             if (!copies.isRepeatedBeside(change)
                     && describe(to, message.wave(), insert, change, copies) instanceof Notice notice) {
                 notices.add(notice);
+                if (plan.atlas.numbers.isLaptop(plan.peerName(to)) && AcceptedDeletes.isAwaitedFrom(to, plan, change)) {
+                    answersTo(notice).forEach(notices::add);
+                }
             }
         }
         return notices;
+    }
+
+    /** No way is followed through a laptop. So what it would make of a delete is told as if that were on its way back. */
+    private Stream<Notice> answersTo(Notice delete) {
+        Head erased = plan.head(delete.head());
+        // A NULL ends no row, so nothing waits for that row's sake.
+        Tau ended = delete.effects().getFirst().kind() == Effect.ERASES ? delete.birth() : Tau.NONE;
+        return Reach.headsToHere(plan).stream()
+                .filter(back -> back.mapping.source().equals(erased.mapping.target())
+                        && back.mapping.body().stream()
+                                .anyMatch(atom -> atom.table()
+                                        .name()
+                                        .equals(erased.atom.table().name())))
+                .map(back -> new Notice(
+                        delete.from(),
+                        delete.to(),
+                        Tau.NONE,
+                        back.id,
+                        delete.edit(),
+                        ended,
+                        delete.key(),
+                        false,
+                        delete.subject(),
+                        Set.of(),
+                        List.of(new Notice.Effect(Effect.ERASES, Route.EMPTY)),
+                        null,
+                        false));
     }
 
     /** Null if no reader can come to see anything of it. */

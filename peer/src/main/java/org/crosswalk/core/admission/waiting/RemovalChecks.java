@@ -67,7 +67,7 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
     /** Whether a removal has had its effect. All of its message is stored. */
     boolean leavesNoCopy(Removal removal) {
         int width = removal.body.cells().length;
-        if (!(new Tables(plan, rows.present()).row(removal.rel, removal.key) instanceof Image now)) {
+        if (!(asReadersMaySee(removal).row(removal.rel, removal.key) instanceof Image now)) {
             return true;
         }
         return switch (removal.kind) {
@@ -79,6 +79,15 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
                         : earlierWords(now, removal.txn).findAny().isEmpty();
             default -> earlierWords(now, removal.txn).noneMatch(cell -> removal.body.exists() || cell.isCorrection());
         };
+    }
+
+    /** A later edit that is still hidden would cover a copy up only for mappings. */
+    private Tables asReadersMaySee(Removal removal) {
+        Tau end = removal.txn.inRound(Tau.ROUNDS);
+        boolean hasHiddenLater = rows.get(removal.rel, plan.open(removal.key)).events.reversed().stream()
+                .takeWhile(event -> event.tau.isAtLeast(end))
+                .anyMatch(event -> !visibility.shows(event));
+        return new Tables(plan, hasHiddenLater ? rows.present().before(end) : rows.present());
     }
 
     /** Whether one of these moves has left its row under the key that this ends. Another peer that has entered the row may still give it there. */
@@ -96,7 +105,7 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
         if (update.body.cell(column) instanceof Cell restored) {
             if (winner.author().equals(restored.author())
                     && winner.value().equals(restored.value())
-                    && undoesALaterValue(update, row, column)) {
+                    && undoesALaterValue(update, restored, row, column)) {
                 return true;
             }
             if (!winner.value().isReal() && !winner.isInsert() && isEarlierWord(winner, update.txn)) {
@@ -106,14 +115,15 @@ record RemovalChecks(Plan plan, Rows rows, Visibility visibility) {
         return isPastOlder(row, column, update.txn);
     }
 
-    /** Else its sender has only fallen back on another route's copy. */
-    private boolean undoesALaterValue(Removal update, Image row, int column) {
+    /** That has come the same way. Else its sender has only fallen back on another route's copy. */
+    private boolean undoesALaterValue(Removal update, Cell restored, Image row, int column) {
         Row item = rows.get(row.rel(), row.parts().getFirst().key());
         rows.reach(item, update.txn);
         return !update.body.exists()
                 && item.stateAt(update.txn.previous()).inputs().stream()
                         .anyMatch(input -> input.claim().cell(column) instanceof Cell undone
                                 && isEarlierWord(undone, update.txn)
+                                && restored.route().equals(undone.route())
                                 && undone.age().isAfter(row.winner(column).age()));
     }
 

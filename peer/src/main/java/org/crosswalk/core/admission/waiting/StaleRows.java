@@ -12,10 +12,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.SpillMap;
 import org.crosswalk.core.admission.reach.Effect;
+import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -29,17 +31,19 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that have yet to hear of a stuck change, and that later waves must not rely on. There are two kinds.
+ * The rows that have yet to hear of a stuck change, and that later waves must not rely on. There are three kinds.
  *
  * <ul>
  *   <li>A row of another peer, whose mappings test the change. What later waves bring from there may be taken back. It is known by its table
  *       and the tag of its key.
  *   <li>A row here whose end is stuck. If its key were entered again and deleted, it would show once more. It is known by its birth.
+ *   <li>A row whose delete is stuck just before the origin that accepts it. Other peers still show it, and what they enter for it must not show
+ *       with its key's next owner.
  * </ul>
  */
 final class StaleRows {
@@ -54,6 +58,8 @@ final class StaleRows {
         }
     }
 
+    private record Address(Rel rel, List<Value> key) {}
+
     private static final int MOST_IN_HEAP = 1_024;
 
     private final Plan plan;
@@ -61,6 +67,8 @@ final class StaleRows {
     private final Rows rows;
     /** The origins that have had an end stuck since nothing last was. */
     private final BitSet enders = new BitSet();
+    /** Whether a delete has been stuck before its row's origin since then. */
+    private boolean hasUnaccepted;
 
     /** By row: the stuck waves that change it. */
     private final SpillMap<Long, NavigableMap<Tau, Absence>> byRow;
@@ -105,6 +113,10 @@ final class StaleRows {
         return Rel.hash(new Encoder().tau(birth).toBytes()) >>> 2 << 1;
     }
 
+    private static long unaccepted(Tau birth) {
+        return rowHere(birth) | Long.MIN_VALUE;
+    }
+
     private static boolean isHere(long row) {
         return row % 2 == 0;
     }
@@ -124,15 +136,20 @@ final class StaleRows {
         }
         if (byRow.isEmpty()) {
             enders.clear();
+            hasUnaccepted = false;
         }
         Map<Long, Absence> rows = new HashMap<>();
         for (Notice notice : notices) {
             if (notice.isTested() && notice.to() != plan.self) {
                 rows.put(row(constants.reach().tableOf(notice.head()), notice.key()), Absence.of(notice));
             }
-            if (notice.effects().stream().anyMatch(effect -> effect.kind() == Effect.ENDS)) {
+            if (has(notice, Effect.ENDS) || isUnaccepted(wave, notice)) {
                 rows.put(rowHere(notice.birth()), Absence.of(notice));
                 enders.set(wave.origin());
+            }
+            if (isUnaccepted(wave, notice)) {
+                rows.put(unaccepted(notice.birth()), Absence.of(notice));
+                hasUnaccepted = true;
             }
         }
         rows.forEach((row, absence) -> {
@@ -144,6 +161,17 @@ final class StaleRows {
             byWave.put(wave, new Stuck(new HashSet<>(rows.keySet()), new TreeSet<>()));
         }
         return before.waiters;
+    }
+
+    private static boolean has(Notice notice, int kind) {
+        return notice.effects().stream().anyMatch(effect -> effect.kind() == kind);
+    }
+
+    private boolean isUnaccepted(Tau wave, Notice notice) {
+        return notice.birth().isSome()
+                && notice.to() == notice.birth().origin()
+                && has(notice, Effect.ERASES)
+                && AcceptedDeletes.accepts(plan, notice.to(), wave.origin());
     }
 
     /** Has a wave judged again when there is news of a stuck one. */
@@ -191,32 +219,60 @@ final class StaleRows {
                 .forEach(passed::add);
     }
 
-    /** Those of a write's new rows. One whose end is stuck may have left its key to a row that is stuck too. */
-    private Set<Long> parents(PendingWrite write) {
-        Set<Long> parents = new HashSet<>();
+    private Set<Long> collect(PendingWrite write, Function<Row, Stream<Long>> ofRow) {
+        Set<Long> found = new HashSet<>();
         write.parts(rows.batch).stream()
                 .flatMap(part -> part.rows().stream())
                 .forEach(id -> rows.glance(() -> {
-                    addParents(rows.get(id), write.wave(), parents);
+                    ofRow.apply(rows.get(id)).forEach(found::add);
                     return false;
                 }));
-        return parents;
+        return found;
     }
 
-    private void addParents(Row row, Tau wave, Set<Long> parents) {
-        Tables tables = new Tables(plan, rows.present());
-        if (row.rel.table.foreignKeys().isEmpty() || !(tables.row(row.rel, row.key) instanceof Image child)) {
-            return;
+    /** The key of a live row, and those to which a wave has made it refer. */
+    private Stream<Address> withParents(Row row, Tau wave) {
+        if (row.rel.isBindings() || !(new Tables(plan, rows.present()).row(row.rel, row.key) instanceof Image child)) {
+            return Stream.empty();
         }
-        for (Table.ForeignKey key : row.rel.table.foreignKeys()) {
-            Rel parent = plan.rel(key.parent());
-            if (key.parentColumns().equals(parent.table.key())
-                    && key.columns().stream()
-                            .anyMatch(column -> child.winner(column).age().equals(wave))
-                    && tables.row(parent, child.at(Rel.ints(key.columns()))) instanceof Image found) {
-                parents.add(rowHere(found.life().birth()));
+        return Stream.concat(
+                Stream.of(new Address(row.rel, row.key)),
+                row.rel.table.foreignKeys().stream()
+                        .filter(key -> key.parentColumns()
+                                        .equals(plan.rel(key.parent()).table.key())
+                                && key.columns().stream()
+                                        .anyMatch(column ->
+                                                child.winner(column).age().equals(wave)))
+                        .map(key -> new Address(plan.rel(key.parent()), child.at(Rel.ints(key.columns())))));
+    }
+
+    /** One whose end is stuck may have left its key to a row that is stuck too. */
+    private Stream<Long> liveParents(Row row, Tau wave) {
+        return withParents(row, wave)
+                .skip(1)
+                .flatMap(place -> Stream.ofNullable(new Tables(plan, rows.present()).row(place.rel, place.key)))
+                .map(found -> rowHere(found.life().birth()));
+    }
+
+    /** The rows that have left here, and that a wave may have meant by this one or its parents. */
+    private Stream<Long> formerOwners(Row row, Tau wave) {
+        Tables tables = new Tables(plan, rows.present());
+        return withParents(row, wave)
+                .flatMap(place -> tables.ghosts(place.rel, place.key).stream())
+                .map(ghost -> unaccepted(ghost.life().birth()));
+    }
+
+    /** The peer that has deleted a row cannot have meant it. */
+    private @Nullable Absence absenceOfAcceptance(PendingWrite write) {
+        for (long row : hasUnaccepted ? collect(write, each -> formerOwners(each, write.wave())) : Set.<Long>of()) {
+            if (byRow.get(row) instanceof NavigableMap<Tau, Absence> deletes
+                    && deletes.keySet().stream()
+                            .noneMatch(delete -> delete.origin() == write.wave().origin())) {
+                await(deletes.firstKey(), write.wave());
+                return deletes.firstEntry().getValue();
             }
         }
+        return null;
     }
 
     /** Where an earlier wave's change of another peer's row that this one came through is stuck, or null. It also has the wave need those of
@@ -224,8 +280,11 @@ final class StaleRows {
     @Nullable
     Absence absence(OpenWave wave) {
         for (PendingWrite write : wave.writes) {
+            if (absenceOfAcceptance(write) instanceof Absence absence) {
+                return absence;
+            }
             for (long row : enders.get(wave.stamp.origin())
-                    ? Sets.union(write.staleRows(), parents(write))
+                    ? Sets.union(write.staleRows(), collect(write, each -> liveParents(each, wave.stamp)))
                     : write.staleRows()) {
                 if (!(byRow.get(row) instanceof NavigableMap<Tau, Absence> stuck)) {
                     continue;
