@@ -8,4 +8,4 @@
 
 **Fix.** An undo ends those copies at its author, and at the neighbours that have the row straight from there (`UndoneCopies`). Further on nobody can tell it from a route that has closed, so it waits, which the undo of a NULL now does too.
 
-**Test.** `3-an-offline-undo-shows-at-its-author`, also `-in-a-triangle`; `4-an-undone-regrade-goes-while-a-third-peer-is-away`, `4-an-undone-null-goes-while-a-third-peer-is-away` and `2-an-undone-null-waits-beyond-a-diamond`. Ending the only copy at its author first left the cell empty, which a tester found (`3-an-offline-undo-empties-no-cell`). That copy now stays: `3-an-offline-undo-shows-behind-a-relay` is a known gap. The undo of a correction still waits: `4-an-undone-correction-goes-while-a-third-peer-is-away` is a known gap.
+**Test.** `3-an-offline-undo-shows-at-its-author`, also `-in-a-triangle`; `4-an-undone-regrade-goes-while-a-third-peer-is-away`, `4-an-undone-null-goes-while-a-third-peer-is-away` and `2-an-undone-null-waits-beyond-a-diamond`. Ending the only copy at its author first left the cell empty, which a tester found (`3-an-offline-undo-empties-no-cell`). That copy now stays, and [readers see the older value](an-offline-undo-had-no-value-to-bring-back.md). The undo of a correction still waits: `4-an-undone-correction-goes-while-a-third-peer-is-away` is a known gap.
