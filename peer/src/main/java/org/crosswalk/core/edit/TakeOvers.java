@@ -18,6 +18,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
@@ -41,7 +42,19 @@ final class TakeOvers {
     boolean succeeds(Image row) {
         return row.own() == null
                 && row.rel().naming() == null
-                && row.witnesses().stream().allMatch(support -> isDropped(support.claim()));
+                && row.witnesses().stream()
+                        .allMatch(support -> isDropped(support.claim()) || isLeftHere(support.claim()));
+    }
+
+    /** Its origin is retired, and it has come straight from there. */
+    private boolean isLeftHere(Claim support) {
+        int origin = support.root().origin();
+        return support.latest().isSome()
+                && plan.atlas.numbers.fate(origin) == Fate.KEPT
+                && support.route()
+                        .tables()
+                        .allMatch(
+                                table -> plan.atlas.isTableOf(origin, table) || plan.atlas.isTableOf(plan.self, table));
     }
 
     private boolean isDropped(Claim support) {

@@ -49,17 +49,27 @@ final class MovedDeletes {
                     && ghost.entered().isSome()
                     && !ghost.isHidden
                     && item.txn.equals(speaker.txn)) {
-                for (List<Value> key : world.find(rel.byBirth, List.of(Rel.entryOfBirth(ghost.birth))).stream()
-                        .sorted(Comparator.comparingInt(List::hashCode))
-                        .toList()) {
-                    if (world.state(rel, key).live(rel) instanceof Life heir
-                            && Sameness.isOnlyRenamed(heir, ghost)
-                            && (rel.hasOneRowForABirth || !delete.isOwn())) {
-                        speaker.erase(event(speaker, item, key, delete));
-                    }
+                List<Image.Piece> heirs = heirs(speaker, ghost);
+                if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
+                    heirs.forEach(heir -> speaker.erase(event(speaker, item, heir.key(), delete)));
                 }
             }
         }
+    }
+
+    private static List<Image.Piece> heirs(Speaker speaker, Life ghost) {
+        return new Names(speaker.tables, speaker.rel)
+                .withBirth(ghost.birth)
+                .filter(heir -> Sameness.isOnlyRenamed(heir.life(), ghost))
+                .sorted(Comparator.comparingInt(heir -> heir.key().hashCode()))
+                .toList();
+    }
+
+    /** Where one insert can give several rows: whether just one has come, as the ghost's support went. */
+    private static boolean isAlone(List<Image.Piece> heirs, Life ghost, Tau txn) {
+        return heirs.size() == 1
+                && heirs.getFirst().key().size() == 1
+                && List.of(txn, ghost.left).contains(heirs.getFirst().life().since);
     }
 
     /** Its author has undone it only under the keys that were known by then. */
