@@ -10,16 +10,26 @@ import java.sql.SQLException;
 final class Alterations {
     /**
      * A column's version changes with ALTER COLUMN, and not with VACUUM FULL. A table's changes if its writes may have been kept out of the
-     * log, and with whatever is done to a partition.
+     * log, and with whatever is done to a partition. The age is that of the last transaction that may have changed it.
      */
     private static final String VERSIONS = """
-            WITH shared AS (SELECT prrelid, r.oid, p.xmin FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'crosswalk')
-            SELECT prrelid, attname::text, concat_ws(' ', prrelid, attnum, a.xmin) AS version
+            WITH shared AS (SELECT prrelid, r.oid, p.xmin, least(age(r.xmin), age(p.xmin)) AS age
+              FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'crosswalk'),
+            part AS (SELECT prrelid AS root, inhrelid, i.xmin, age(c.xmin) AS age_of_file
+              FROM shared, pg_partition_tree(prrelid) JOIN pg_inherits i ON inhrelid = relid JOIN pg_class c ON c.oid = relid)
+            SELECT prrelid, attname::text, concat_ws(' ', prrelid, attnum, a.xmin) AS version, age(a.xmin)
             FROM shared JOIN pg_attribute a ON attrelid = prrelid AND attnum > 0
-            UNION ALL SELECT prrelid, '', concat_ws(' ', 'table', prrelid, oid, xmin, ARRAY(SELECT (inhrelid, i.xmin::text, pg_relation_filenode(inhrelid))
-              FROM pg_partition_tree(prrelid) JOIN pg_inherits i ON inhrelid = relid ORDER BY inhrelid)) FROM shared""";
+            UNION ALL SELECT prrelid, '', concat_ws(' ', 'table', prrelid, oid, xmin,
+                ARRAY(SELECT (inhrelid, xmin::text, pg_relation_filenode(inhrelid)) FROM part WHERE root = prrelid ORDER BY inhrelid)),
+              least(age, (SELECT min(least(age(xmin), age_of_file)) FROM part WHERE root = prrelid)) FROM shared
+            UNION ALL SELECT prrelid, 'tableoid', concat_ws(' ', 'partitions', prrelid, oid, xmin,
+                ARRAY(SELECT (inhrelid, xmin::text) FROM part WHERE root = prrelid ORDER BY inhrelid)),
+              least(age, (SELECT min(age(xmin)) FROM part WHERE root = prrelid)) FROM shared""";
 
     private static final String WHOLE_TABLE = "";
+
+    /** The same without the partitions' files. No column can have this name. */
+    private static final String PARTITIONS = "tableoid";
 
     private final SetMultimap<Long, String> unaltered = HashMultimap.create();
     private final Installation installation;
@@ -29,6 +39,17 @@ final class Alterations {
         session.read(
                 "SELECT prrelid, attname FROM (" + VERSIONS + ") v, crosswalk.state WHERE version = ANY (key_versions)",
                 row -> unaltered.put(row.getLong(1), row.getString(2)));
+    }
+
+    /**
+     * Format 11 noted no versions, and format 12 only those of keys. What is older than their last write is taken for unaltered, since they
+     * compared the tables within seconds of any change. So nothing may write the state before this.
+     */
+    static void takeOver(Session session) throws SQLException {
+        session.run("""
+                UPDATE crosswalk.state s SET key_versions = key_versions || ARRAY(SELECT version FROM (%s) v WHERE age >= age(s.xmin)
+                  AND NOT EXISTS (SELECT FROM unnest(key_versions) old WHERE starts_with(old, rtrim(version, '0123456789'))))
+                WHERE NOT EXISTS (SELECT FROM unnest(key_versions) old WHERE starts_with(old, 'table'))""".formatted(VERSIONS));
     }
 
     /** The bases have all that has been done to the tables so far. */
@@ -51,7 +72,8 @@ final class Alterations {
     KeyTrail newTrail() {
         return new KeyTrail(Maps.transformValues(installation.tables(), shared -> {
             if (!unaltered.containsEntry(shared.oid(), WHOLE_TABLE)) {
-                return KeyTrail.Certainty.NONE;
+                return unaltered.containsEntry(shared.oid(), PARTITIONS) && !alters(shared, shared.key())
+ ? KeyTrail.Certainty.UNLESS_EMPTIED : KeyTrail.Certainty.NONE;
             }
             if (!alters(shared, shared.key())) {
                 return KeyTrail.Certainty.SURE;

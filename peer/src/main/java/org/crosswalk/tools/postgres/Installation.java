@@ -58,7 +58,8 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             throw new IllegalArgumentException(lack);
         }
         List<String> state = claim(session, peer);
-        session.run("SET session_replication_role = replica");
+        Alterations.takeOver(session);
+session.run("SET session_replication_role = replica");
         SequencedMap<String, SharedTable> tables = new TableFinder(session, peer, mappings, schemaText).findAll();
         Bases bases = new Bases(session);
         for (var table : tables.entrySet()) {

@@ -24,7 +24,13 @@ final class KeyTrail {
         KEYS_ALTERED,
         /** The same, and the names too. */
         KEYS_AND_NAMES_ALTERED,
-        SURE
+        /** A partition has a new file. The log tells of no truncation there, but it has each row that has come since. */
+        UNLESS_EMPTIED,
+        SURE;
+
+        boolean followsKeys() {
+            return this == SURE || this == UNLESS_EMPTIED;
+        }
     }
 
     private final Map<String, Certainty> certainties;
@@ -41,7 +47,7 @@ final class KeyTrail {
 
     /** @param next null if the row is deleted */
     void noteLeft(RowKey key, @Nullable RowKey next) {
-        if (certainties.get(key.table()) != Certainty.SURE || vacated.size() >= MOST_KEYS) {
+        if (!certainty(key.table()).followsKeys() || vacated.size() >= MOST_KEYS) {
             noteUnknown(key.table());
             return;
         }
@@ -49,9 +55,10 @@ final class KeyTrail {
         if (vacated.put(key.table(), key.values()) && first == null) {
             first = key;
         }
-        if (first != null && next != null) {
-            firstKeys.put(next, first);
-        }
+        if (next != null) {
+ if (first != null) { firstKeys.put(next, first); }
+ noteInserted(next);
+}
     }
 
     /** For a table of which nothing else is known. */
@@ -60,11 +67,10 @@ final class KeyTrail {
         firstKeys.put(now, first);
     }
 
-    /** If a row of the base had this key and has not been seen to leave, the keys have been rewritten. */
+    /** If a row of the base had this key and has not been seen to leave, the keys have been rewritten or its partition emptied. */
     void noteInserted(RowKey key) {
-        if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {
-            vacated.put(key.table(), key.values());
-        }
+ if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {
+ vacated.put(key.table(), key.values()); } else if (certainty(key.table()) == Certainty.UNLESS_EMPTIED) { noteUnknown(key.table()); }
     }
 
     void noteTruncated(String table) {
@@ -83,8 +89,7 @@ final class KeyTrail {
         return truncated.contains(shared.table().name());
     }
 
-    Certainty certainty(SharedTable shared) {
-        return certainties.getOrDefault(shared.table().name(), Certainty.NONE);
+    Certainty certainty(String table) { return certainties.getOrDefault(table, Certainty.NONE);
     }
 
     /** Each key that a row has left, followed by the one that it has now, or by NULLs. */

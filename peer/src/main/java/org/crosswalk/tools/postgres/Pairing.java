@@ -218,11 +218,11 @@ final class Pairing {
                         fresh,
                         each(shared.key(), i -> "k" + i),
                         each(shared.key(), i -> "t" + i + "::text"));
-        KeyTrail.Certainty certainty = trail.certainty(shared);
+        KeyTrail.Certainty certainty = trail.certainty(shared.table().name());
         // A wider type leaves each key in use. A rewrite of the keys hardly does.
         boolean hasAllKeys = !exists("SELECT %s FROM %s EXCEPT SELECT %s FROM %s"
                 .formatted(each(shared.key(), i -> "k" + i), old, each(shared.key(), i -> "t" + i + "::text"), fresh));
-        if (certainty == KeyTrail.Certainty.SURE
+        if (certainty.followsKeys()
                 || (certainty == KeyTrail.Certainty.KEYS_AND_NAMES_ALTERED
                         && hasAllKeys
                         && !hasParentsThatLeft(shared))) {

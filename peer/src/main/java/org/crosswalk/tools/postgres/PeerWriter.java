@@ -165,29 +165,11 @@ final class PeerWriter {
         });
         if (answer.refusal.isEmpty()) {
             noteSent(id, crossing, answer.transaction);
-        } else if (answer.isAboutChildren
-                && inPlace(commit).passedKeys().size() < commit.passedKeys().size()) {
-            return send(id, inPlace(commit), waitedMs);
-        }
+        } else if (answer.isAboutChildren) {
+ // PostgreSQL has kept children that the peer's cascade would delete.
+ Changes inPlace = new Replacements(commit, outbox.installation()).asUpdates();
+ if (inPlace.passedKeys().size() < commit.passedKeys().size()) { return send(id, inPlace, waitedMs); } }
         return answer.refusal;
-    }
-
-    /** A row that was deleted and entered again, and has kept its name and its children, as an update. */
-    private static Changes inPlace(Changes commit) {
-        return commit.map(change -> {
-            if (commit.from(change.key())
-                            instanceof RowChange(var shared, List<Value> before, var gone, var _, var _, var _)
-                    && commit.to(change.key())
-                            instanceof RowChange(var _, var absent, List<Value> after, var _, var _, var _)
-                    && gone == null
-                    && absent == null
-                    && before != null
-                    && after != null
-                    && shared.naming().mayBeOne(before, after)) {
-                return change.before() == null ? null : change.with(before, after);
-            }
-            return change;
-        });
     }
 
     private Answer commitThroughRaces(UUID id, long waitedMs, boolean followsTheFeed, Translation translation)
@@ -202,7 +184,9 @@ final class PeerWriter {
             Changes changes = translation
                     .now(orphans)
                     .map(change -> newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change);
-            if (edits == null || !changes.list().equals(tried)) {
+            Replacements replacements = new Replacements(followsTheFeed ? changes : Changes.NONE, outbox.installation());
+if (edits == null || !changes.list().equals(tried)) {
+replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
                 tried = changes.list();
                 edits = new Edits(
                         changes,
@@ -243,7 +227,8 @@ final class PeerWriter {
                 } else if (RACES.contains(e.code()) && tries++ < TRIES_IN_A_RACE) {
                     edits.lookUp(rows);
                 } else {
-                    boolean isStale = e.code().equals("stale");
+                    replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
+boolean isStale = e.code().equals("stale");
                     return new Answer(
                             Outbox.NO_TRANSACTION,
                             Optional.of((isStale ? "a deleted row has a child that PostgreSQL lacks: " : "")

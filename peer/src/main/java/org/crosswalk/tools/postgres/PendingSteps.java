@@ -146,6 +146,12 @@ final class PendingSteps {
         });
     }
 
+    /** Whether the steps have brought a row to this key that PostgreSQL has not sent. */
+    boolean hasBrought(RowKey key) {
+        return lives.at(key, HEAD) instanceof PeerLives.Life holder && holder.isNew
+                && !(sent.at(key) instanceof SentRows.Row row && lifeOf(row) == holder);
+    }
+
     private boolean isAnothers(RowKey key) {
         return lives.at(key, HEAD) instanceof PeerLives.Life holder && holder != lifeOf(key);
     }

@@ -23,6 +23,7 @@ final class Reattachment {
 
     private final Outbox outbox;
     private final PeerRows peer;
+    private final RefusedTransactions holds;
     private final boolean wasAttachedBefore;
 
     /** The number of the transaction with which it was last detached, or 0. */
@@ -31,8 +32,7 @@ final class Reattachment {
     private final long attached;
 
     /** The peer's log remembers the ids of requests, also after a lost disk. All installations use one id, each just after its own. */
-    Reattachment(Outbox outbox, RemoteTables remote) throws IOException {
-        this.outbox = outbox;
+    Reattachment(Outbox outbox, RemoteTables remote, RefusedTransactions holds) throws IOException { this.outbox = outbox; this.holds = holds;
         peer = new PeerRows(remote);
         attached = Outbox.numberOf(PeerWriter.commitNothing(
                 remote, "attached PostgreSQL " + outbox.installation().ownMark()));
@@ -66,8 +66,13 @@ final class Reattachment {
             SharedTable shared = insert.shared();
             List<Value> own = Objects.requireNonNull(insert.after());
             List<Value> there = present.get(insert.key());
-            if (there == null
-                    ? hasLeft(insert.newParents())
+            List<RowKey> oldParents = new ArrayList<>(insert.newParents());
+            oldParents.removeIf(key -> holds.brings(key) || (news.get(key) instanceof RowChange parent && parent.before() == null));
+            if (there != null && hasAnotherParent(insert, there, oldParents)) {
+                news.put(insert.key(), insert);
+                continue;
+            }
+            if (there == null ? hasLeft(oldParents)
                     : !different(shared, there, own).isEmpty()
                             && shared.naming().mayBeOne(own, there)
                             && hasLeft(List.of(insert.key()))) {
@@ -75,7 +80,7 @@ final class Reattachment {
                 continue;
             }
             if (there == null || !shared.naming().mayBeOne(own, there)) {
-                if (isGone(insert)) {
+                if (isGone(insert, oldParents)) {
                     outdated.add(insert);
                     continue;
                 }
@@ -95,6 +100,12 @@ final class Reattachment {
                         : change.with(
                                 Placeholders.withStandIns(change.shared(), change.before(), null),
                                 Placeholders.withStandIns(change.shared(), change.after(), null)));
+    }
+
+    /** Whether a row of the peer's refers to a key that stands for a new parent in PostgreSQL. Then the two are different rows. */
+    private static boolean hasAnotherParent(RowChange insert, List<Value> ofThePeer, List<RowKey> oldParents) {
+        return insert.with(null, ofThePeer).newParents().stream()
+                .anyMatch(key -> insert.newParents().contains(key) && !oldParents.contains(key));
     }
 
     private RowChange update(SharedTable shared, List<Value> there, List<Value> own, List<RowChange> outdated)
@@ -128,18 +139,52 @@ final class Reattachment {
     }
 
     /** Whether the peer has had this row: with just these values, or until after the database had left. */
-    private boolean isGone(RowChange insert) throws IOException {
+    private boolean isGone(RowChange insert, List<RowKey> sentParents) throws IOException {
         SharedTable shared = insert.shared();
         List<Value> own = Objects.requireNonNull(insert.after());
         List<PeerRows.Past> history = peer.history(shared, insert.key());
-        return shared.all().stream()
+        List<Value> then = shared.all().stream()
                         .allMatch(i -> !own.get(i).isReal()
                                 || OldNews.gave(Lists.transform(history, PeerRows.Past::change), i, own))
-                || history.stream()
+                ? own
+                : history.stream()
                         .filter(past -> Outbox.numberOf(past.transaction()) > detached)
-                        .limit(1)
-                        .anyMatch(past -> past.change().before() instanceof List<Value> then
-                                && shared.naming().mayBeOne(own, then));
+                        .findFirst()
+                        .map(past -> past.change().before())
+                        .orElse(null);
+        if (then == null || !shared.naming().mayBeOne(own, then) || isMostlyAnother(shared, own, then)) {
+            return false;
+        }
+        List<RowKey> oldParents = new ArrayList<>();
+        for (RowKey key : sentParents) {
+            if (!key.isReal() || peer.history(outbox.installation().table(key.table()), key).stream()
+                    .noneMatch(past -> isOfThisAttachment(past) && past.change().before() == null)) {
+                oldParents.add(key);
+            }
+        }
+        return !hasAnotherParent(insert, then, oldParents);
+    }
+
+    /**
+     * Whether a row that only its key names has replaced one that is gone, and is no edit of it. Nothing can prove that. But it takes over
+     * nothing of that row's, and would otherwise be taken back.
+     */
+    private static boolean isMostlyAnother(SharedTable shared, List<Value> own, List<Value> gone) {
+        List<Integer> telling = shared.all().stream()
+                .filter(i -> gone.get(i).isReal()
+                        && shared.tellsRowsApart(i, gone.get(i))
+                        && !gone.get(i).equals(shared.table().columns().get(i).defaultValue()))
+                .toList();
+        List<Integer> changed = telling.stream().filter(i -> !gone.get(i).equals(own.get(i))).toList();
+        return (shared.naming().isNamedByKey() || shared.naming().names().isEmpty())
+                && shared.key().size() == 1
+                && shared.naming().references().stream().noneMatch(key -> key.columns().equals(shared.key()))
+                && 2 * changed.size() > telling.size()
+                && changed.stream().anyMatch(i -> gone.get(i) instanceof Value.Text);
+    }
+
+    private boolean isOfThisAttachment(PeerRows.Past past) {
+        return peer.isOwn(past.transaction()) && Outbox.numberOf(past.transaction()) > attached;
     }
 
     /** Whether a row that the database had when it left has lost one of these keys for good, and the database has put no other there. */
@@ -152,8 +197,7 @@ final class Reattachment {
                     && since.getFirst().change().before() instanceof List<Value> then
                     && !then.equals(since.getLast().change().after())
                     && since.stream()
-                            .noneMatch(past ->
-                                    peer.isOwn(past.transaction()) && Outbox.numberOf(past.transaction()) > attached)) {
+                            .noneMatch(this::isOfThisAttachment)) {
                 return true;
             }
         }

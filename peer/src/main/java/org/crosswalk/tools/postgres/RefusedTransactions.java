@@ -126,7 +126,11 @@ final class RefusedTransactions implements Lane {
         return !holds.isEmpty()
                 && changes.list().stream()
                         .flatMap(change -> change.newParents().stream())
-                        .anyMatch(parent -> holdOf(parent).fills(parent) && !changes.fills(parent));
+                        .anyMatch(parent -> brings(parent) && !changes.fills(parent)); }
+
+    /** Whether a held transaction brings a row to this key. */
+    boolean brings(RowKey key) {
+        return holdOf(key).fills(key);
     }
 
     /** Whether it has nothing to do with any hold. */

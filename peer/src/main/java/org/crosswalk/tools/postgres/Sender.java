@@ -30,7 +30,7 @@ final class Sender {
 
     Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter)
             throws IOException {
-        reattachment = new Reattachment(outbox, writer.remote());
+        reattachment = new Reattachment(outbox, writer.remote(), holds);
         this.outbox = outbox;
         this.writer = writer;
         this.holds = holds;

@@ -214,19 +214,4 @@ class AttachedAdministrationTest extends WithLikeCampuses {
         awaitAtBoth(GUESTS, "S1|||");
         assertThat(said("north")).doesNotContain("idle-session");
     }
-
-    @Test
-    void whatTheEarlierReleaseHeldOrHadNotSentGoesOn() throws Exception {
-        north("INSERT INTO guest (number, name) VALUES ('G1', 'Ann'), ('G2', 'Bob'), ('G5', 'Eve')");
-        attach("north");
-        awaitAtPeer("south", "SELECT count(*) FROM guest", "3");
-        stopAttach("north");
-        south("UPDATE guest SET by_south = name");
-        north(Files.readString(Path.of("src/test/resources/postgres/format-11.sql")));
-
-        attach("north");
-        north("UPDATE guest SET weight = NULL");
-
-        awaitAtBoth(GUESTS, "G2|Ann||Ann", "G3|Bob||Bob", "G5|Eva||Eve");
-    }
 }

@@ -624,19 +624,27 @@ class AttachedKeysTest extends WithLikeCampuses {
         awaitAtBoth("SELECT term, g.by_north FROM visit JOIN guest g ON guest = number", "1|late");
     }
 
-    @Test
-    @ExpectedToFail("a child refers to whoever has the key, and one commit never leaves that empty")
-    void aReuseOfAKeyInOneWaitingCommitTakesNoChildOfTheFormerRow() throws Exception {
-        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
+        "UPDATE guest SET number = 'S1', name = 'Bob'",
+        "INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)"})
+    void aReuseOfAKeyInOneWaitingCommitTakesNoChildOfTheFormerRow(String reuse) throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bo')");
         attach("north");
         registry.ok("wait");
         stopAttach("north");
-        north("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
-        south("INSERT INTO visit (guest, term) VALUES ('S1', 1)");
-
+        north("DELETE FROM guest WHERE name = 'Ann';" + reuse);
+        south("INSERT INTO visit (guest, term, name) VALUES ('S1', 1, 'Ann')");
         attach("north");
 
-        assertThat(registry.rows("north", "SELECT g.name FROM visit JOIN guest g ON guest = number"))
-                .doesNotContain("Bob");
+        assertThat(registry.rows("north", "SELECT g.name, v.name FROM visit v JOIN guest g ON guest = number"))
+                .containsExactly("Ann,Ann");
+        assertThat(north("SELECT reason FROM crosswalk.held")).contains("has passed to another row");
+        assertThat(north("SELECT count(name) FROM visit")).isEqualTo("0");
+
+        south("DELETE FROM visit");
+        awaitAtBoth("SELECT name FROM guest WHERE number = 'S1'", "Bob");
+        awaitHeld(0);
     }
 }

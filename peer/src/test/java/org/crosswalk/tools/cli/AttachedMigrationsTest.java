@@ -1,5 +1,7 @@
 package org.crosswalk.tools.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -69,5 +71,28 @@ class AttachedMigrationsTest extends WithLikeCampuses {
         attach("north");
 
         assertThat(north("SELECT name, remark FROM guest ORDER BY 1")).isEqualTo("Ann|Ann\nBob|Bob");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE guest SET number = 'S2' | VACUUM FULL guest                                    | S2,Ann,,on Ann
+            TRUNCATE all_guests            | INSERT INTO guest (number, name) VALUES ('S2', 'Cy') | S2,Cy,,
+            """)
+    void theLogTellsAPartitionsRowsApartAlsoIfItHasANewFile(String first, String second, String row) throws Exception {
+        north("""
+                ALTER TABLE guest RENAME TO plain; CREATE TABLE guest (LIKE plain INCLUDING ALL) PARTITION BY LIST (number);
+                DROP TABLE plain CASCADE; CREATE TABLE all_guests PARTITION OF guest DEFAULT;
+                INSERT INTO guest (number, name) VALUES ('S1', 'Ann')""");
+        attach("north");
+        registry.ok("wait");
+        stopAttach("north");
+        south("UPDATE guest SET by_south = 'on Ann'");
+        north(first);
+        north(second);
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        attach("north");
+        registry.ok("wait");
+
+        assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", row);
     }
 }

@@ -1,8 +1,5 @@
--- Gives an attached database the tables that the release with format 11 kept, with one unsent and one held commit as that stored them.
+-- One unsent and one held commit, as the release with format 11 stored them.
 SELECT pg_logical_emit_message(true, own_mark::text, '') FROM crosswalk.state;
-DROP TABLE crosswalk.inbox, crosswalk.set_aside, crosswalk.deleted;
-ALTER TABLE crosswalk.state DROP in_parts, DROP truncated, DROP key_versions, DROP heard;
-ALTER TABLE crosswalk.outbox DROP source;
 
 UPDATE guest SET number = 'G3' WHERE number = 'G2';
 UPDATE guest SET number = 'G2' WHERE number = 'G1';
