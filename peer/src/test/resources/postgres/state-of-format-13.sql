@@ -1,4 +1,5 @@
 -- Gives an attached database the state that the release with format 13 kept.
+ALTER TABLE crosswalk.state DROP IF EXISTS seen;
 UPDATE crosswalk.state SET key_versions = ARRAY(
   WITH shared AS (SELECT prrelid, r.oid, p.xmin FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'crosswalk')
   SELECT concat_ws(' ', prrelid, attnum, a.xmin) FROM shared JOIN pg_attribute a ON attrelid = prrelid AND attnum > 0

@@ -26,7 +26,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
               shape text, lsn bigint, event text, round bigint DEFAULT 0, last_dropped text,
               sent_until timestamptz DEFAULT now(), arrived_until timestamptz DEFAULT now());
             ALTER TABLE crosswalk.state ADD IF NOT EXISTS in_parts boolean DEFAULT false, ADD IF NOT EXISTS truncated bigint[] DEFAULT '{}',
-              ADD IF NOT EXISTS key_versions text[], ADD IF NOT EXISTS heard bigint;
+              ADD IF NOT EXISTS key_versions text[], ADD IF NOT EXISTS heard bigint, ADD IF NOT EXISTS seen bigint;
             CREATE TABLE IF NOT EXISTS crosswalk.set_aside (relation regclass, key text, transaction text, cells jsonb);
             ALTER TABLE crosswalk.set_aside ADD IF NOT EXISTS names jsonb;
             CREATE TABLE IF NOT EXISTS crosswalk.deleted (relation regclass, key text, birth text, cells jsonb, names jsonb, since timestamptz DEFAULT now());
@@ -111,7 +111,7 @@ session.run("SET session_replication_role = replica");
             throw new SQLException("another attach is running on this database", e.getSQLState(), e);
         }
         // Its ALTER TABLE would wait for a running pg_dump.
-        if (session.texts("SELECT to_regclass('crosswalk.deleted')").isEmpty()) {
+        if (session.texts("SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'seen'").isEmpty()) {
             session.run(SCHEMA);
         }
         // A dump that is restored beside its original has that one's slot.

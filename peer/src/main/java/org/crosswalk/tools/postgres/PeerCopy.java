@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.Set;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -91,7 +92,8 @@ final class PeerCopy {
         for (SharedTable shared : installation.tables().values()) {
             copy.run("ANALYZE " + copyOf(shared).name());
         }
-        // After the first copy the parts share one transaction, since any of the peer's may span them all.
+        List<Changes> lookalikes = lookalikes(writer.unshared(), lanes.heldCommits().all());
+// After the first copy the parts share one transaction, since any of the peer's may span them all.
         boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
         var _ = new Differences(
                         copy,
@@ -104,8 +106,27 @@ final class PeerCopy {
                             }
                         })
                 .read("Writing PostgreSQL", reporter);
-        // A row may have been refused for want of a later part.
+        settle(lookalikes, holds, patientWriter);
+// A row may have been refused for want of a later part.
         holds.retry(patientWriter);
+    }
+
+    /** A delete and an insert for each row with unshared columns that a later one with just its values has replaced. */
+    private List<Changes> lookalikes(UnsharedValues unshared, Changes heldCommits) throws SQLException, IOException {
+        List<Changes> replacements = new ArrayList<>();
+        for (SharedTable shared : Iterables.filter(installation.tables().values(), unshared::areIn)) {
+            Set<RowKey> emptied = Sets.difference(unshared.laterRows().emptiedIn(shared.table().name()), heldCommits.keys());
+            for (List<RowKey> keys : Iterables.partition(emptied, Session.ROWS_A_FETCH)) {
+                var ofThePeer = copy.findIn(_ -> copyOf(shared), keys);
+                for (var row : copy.findInBases(installation, keys).entrySet()) {
+                    if (row.getValue().equals(ofThePeer.get(row.getKey())) && unshared.laterRows().has(row.getKey())) {
+                        RowChange delete = new RowChange(shared, row.getValue(), null);
+                        replacements.add(Changes.of(List.of(delete, delete.reversed())));
+                    }
+                }
+            }
+        }
+        return replacements;
     }
 
     /** Only a row with unshared columns loses anything if its new key is taken for another row. */

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.function.Consumer;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -103,15 +105,21 @@ record PeerRows(RemoteTables remote) {
                 .toList();
     }
 
-    private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException {
-        List<Past> entries = new ArrayList<>();
+    void historySince(SharedTable shared, Instant time, Consumer<Past> entries) throws IOException {
+ history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY)), entries);
+}
+
+private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException { List<Past> entries = new ArrayList<>();
+history(shared, limits, entries::add); return entries; }
+
+private void history(SharedTable shared, Map<String, String> limits, Consumer<Past> entries) throws IOException {
         Map<String, String> question = new HashMap<>(limits);
         question.put("table", shared.table().name());
         try {
             do {
                 JsonNode page = remote.client().history(question);
                 for (JsonNode entry : page.path("history")) {
-                    entries.add(new Past(
+                    entries.accept(new Past(
                             entry.path("transaction").asText(),
                             Instant.parse(entry.path("time").asText()),
                             new RowChange(
@@ -131,11 +139,13 @@ record PeerRows(RemoteTables remote) {
             if (e.status() != 400 && e.status() != 409) {
                 throw e;
             }
-        }
-        return entries;
-    }
+        } }
 
-    boolean isOwn(String transaction) {
+/** The transactions that support a row, and are held or are not. */
+Set<String> supportsOf(RowKey key, boolean areHeld) throws IOException {
+ return remote.why(remote.table(key.table()), key.values()).path("existence").valueStream().filter(source -> source.path("state").asText().equals("held") == areHeld).map(source -> source.path("transaction").asText()).collect(Collectors.toSet()); }
+
+boolean isOwn(String transaction) {
         return transaction.startsWith(remote.peer().name() + ":");
     }
 

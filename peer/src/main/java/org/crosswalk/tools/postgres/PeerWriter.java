@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.LinkedHashMap;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
@@ -35,6 +36,7 @@ final class PeerWriter {
     private final PeerFeed feed;
     private final List<Lane> arrivals;
     private final PastMoves pastMoves;
+private final LaterRows laterRows;
     private boolean isInParts;
 
     /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
@@ -46,12 +48,11 @@ final class PeerWriter {
     }
 
     /** @param arrivals what PostgreSQL has yet to take of the steps that the feed has passed */
-    PeerWriter(RemoteTables remote, Outbox outbox, PeerFeed feed, List<Lane> arrivals) {
-        this.remote = remote;
+    PeerWriter(RemoteTables remote, Outbox outbox, PeerFeed feed, List<Lane> arrivals) throws SQLException { this.remote = remote;
         this.outbox = outbox;
         this.feed = feed;
         this.arrivals = arrivals;
-        pastMoves = new PastMoves(new PeerRows(remote));
+        pastMoves = new PastMoves(new PeerRows(remote)); laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
     }
 
     RemoteTables remote() {
@@ -114,7 +115,9 @@ final class PeerWriter {
     CommitRun.Result sendRun(SequencedMap<Outbox.Batch, Changes> commits)
             throws SQLException, IOException, InterruptedException {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
-        CommitRun.Result result = run.send(commits);
+        SequencedMap<Outbox.Batch, Changes> plain = new LinkedHashMap<>();
+for (var commit : commits.entrySet()) { if (!feed.isOpen() && !laterRows.in(commit.getValue()).isEmpty()) { break; } plain.put(commit.getKey(), commit.getValue()); }
+CommitRun.Result result = run.send(plain);
         outbox.markSent(result.transactions());
         commits.forEach((batch, commit) -> {
             if (result.transactions().get(batch.id()) instanceof String transaction) {
@@ -181,9 +184,7 @@ final class PeerWriter {
         for (int tries = 1; ; ) {
             List<RowChange> orphans = new ArrayList<>();
             Long step = followsTheFeed ? feed.readForACommit() : null;
-            Changes changes = translation
-                    .now(orphans)
-                    .map(change -> newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change);
+            Changes changes = followsTheFeed && step == null ? withoutTheStream(translation.now(orphans), newKeys, orphans) : translation.now(orphans);
             Replacements replacements = new Replacements(followsTheFeed ? changes : Changes.NONE, outbox.installation());
 if (edits == null || !changes.list().equals(tried)) {
 replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
@@ -237,6 +238,22 @@ boolean isStale = e.code().equals("stale");
                 }
             }
         }
+    }
+
+    /** @param newKeys those that have been found for its rows. It looks for them if another row has one of its keys */
+    private Changes withoutTheStream(Changes commit, Map<RowKey, RowKey> newKeys, List<RowChange> orphans) throws IOException {
+        Set<RowKey> later = laterRows.in(commit);
+        if (!later.isEmpty() && newKeys.isEmpty()) {
+            newKeys.putAll(newKeysOf(commit.list().stream().filter(change -> change.before() != null).toList(), commit));
+        }
+        return commit.map(change -> {
+            if ((later.contains(change.oldKey()) && !newKeys.containsKey(change.oldKey()))
+                    || change.newParents().stream().anyMatch(key -> later.contains(key) && !commit.fills(key))) {
+                orphans.add(change);
+                return null;
+            }
+            return newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change;
+        });
     }
 
     /** Without the stream, a row that seems to be gone may only have got another key. */

@@ -101,7 +101,10 @@ final class PendingSteps {
         return ownSteps.isEmpty() ? 0 : ownSteps.lastKey();
     }
 
-    boolean isEmpty() {
+    /** The same for the transactions of all origins. */
+long lastOfAll() { return transactions.stream().flatMap(List::stream).mapToLong(Outbox::numberOf).max().orElse(0); }
+
+boolean isEmpty() {
         return transactions.isEmpty();
     }
 

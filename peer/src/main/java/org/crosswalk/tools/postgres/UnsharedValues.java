@@ -39,13 +39,14 @@ final class UnsharedValues {
 
     private final Session session;
     private final RemoteTables remote;
+private final LaterRows laterRows;
 
     /** The unshared columns of each table that has any. */
     private final Map<Long, List<String>> columns = new HashMap<>();
 
     UnsharedValues(Session session, Installation installation, RemoteTables remote) throws SQLException {
         this.session = session;
-        this.remote = remote;
+        this.remote = remote; laterRows = new LaterRows(session, installation, new PeerRows(remote));
         for (SharedTable shared : installation.tables().values()) {
             session.texts(
                             """
@@ -60,7 +61,9 @@ final class UnsharedValues {
         }
     }
 
-    boolean areIn(SharedTable shared) {
+    LaterRows laterRows() { return laterRows; }
+
+boolean areIn(SharedTable shared) {
         return columns.containsKey(shared.oid());
     }
 
@@ -70,7 +73,7 @@ final class UnsharedValues {
         for (RowChange change : compared.list()) {
             if (change.staysPut()
                     && columns.containsKey(change.shared().oid())
-                    && isOfAnEarlierRow(change, Objects.requireNonNull(change.before()))) {
+                    && (laterRows.has(change.key()) || isOfAnEarlierRow(change, Objects.requireNonNull(change.before())))) {
                 changes.add(change.with(change.before(), null));
                 changes.add(change.with(null, change.after()));
             } else {
@@ -204,12 +207,7 @@ final class UnsharedValues {
     private Set<String> inserts(RowChange row, boolean areHeld) throws SQLException, IOException {
         // A session that has locks is ended if it stays silent.
         session.run("SELECT");
-        return remote.why(row.shared().table(), row.key().values())
-                .path("existence")
-                .valueStream()
-                .filter(source -> source.path("state").asText().equals("held") == areHeld)
-                .map(source -> source.path("transaction").asText())
-                .collect(Collectors.toSet());
+        return new PeerRows(remote).supportsOf(row.key(), areHeld);
     }
 
     private static String keyOf(RowChange row) {

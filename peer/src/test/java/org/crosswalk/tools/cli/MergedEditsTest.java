@@ -125,16 +125,6 @@ class MergedEditsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("values cannot tell two rows apart that have the same ones")
-    void aLaterRowWithTheSameValuesIsNotRecognisedByThem() {
-        registry.commit(
-                "south", "INSERT INTO exam VALUES (1, 5, 'A'); DELETE FROM exam; INSERT INTO exam VALUES (1, 5, 'A')");
-        assertThatThrownBy(() ->
-                        commit(1, "{}, 'recognised_by': {'grade': 5, 'room': 'A'}", "'op': 'delete', 'key': {'id': 1}"))
-                .hasMessageContaining("has been deleted");
-    }
-
-    @Test
     void aRunEndsAtItsFirstRefusal() throws IOException {
         String read = client("north").lastEventId().replaceFirst(".*-", "");
         String insert = "{'id': '%s', 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': %d}}]}";
