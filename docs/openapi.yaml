@@ -83,6 +83,8 @@ paths:
     post:
       operationId: query
       summary: Run read-only SQL on one snapshot
+      parameters:
+        - {name: parts, in: query, description: Whether it may see some parts of a commit without the rest., schema: {type: boolean}}
       requestBody:
         required: true
         content:

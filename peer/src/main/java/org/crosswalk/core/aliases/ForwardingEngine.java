@@ -1,5 +1,6 @@
 package org.crosswalk.core.aliases;
 
+import org.crosswalk.model.api.Parts;
 import com.google.common.collect.Iterators;
 import java.time.Instant;
 import java.util.Iterator;
@@ -160,7 +161,10 @@ abstract class ForwardingEngine implements Engine {
     }
 
     @Override
-    public long clock() {
+    public Parts parts() { return core.parts(); }
+
+@Override
+public long clock() {
         return core.clock();
     }
 

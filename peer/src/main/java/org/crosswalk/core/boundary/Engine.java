@@ -1,5 +1,6 @@
 package org.crosswalk.core.boundary;
 
+import org.crosswalk.model.api.Parts;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -116,7 +117,10 @@ public interface Engine {
 
     long lastStep();
 
-    /** No transaction that it has made or heard of has a later clock. A core without editions need not say. */
+    /** Its latest transactions that no read may show apart. */
+default Parts parts() { return Parts.NONE; }
+
+/** No transaction that it has made or heard of has a later clock. A core without editions need not say. */
     default long clock() {
         return 0;
     }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.model.api.Parts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,7 +93,9 @@ public final class Outboxes {
         sealer.notePart(stamp, hasMore);
     }
 
-    public Debt root(Tau wave) {
+    public Parts parts() { return sealer.parts(); }
+
+public Debt root(Tau wave) {
         return trees.root(wave);
     }
 

@@ -1,5 +1,6 @@
 package org.crosswalk.core.delivery;
 
+import org.crosswalk.model.api.Parts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,7 +103,9 @@ final class Sealer {
         batch.setTau(LAST_PART, lastPart);
     }
 
-    private Tau outsideParts(Tau mark) {
+    Parts parts() { return isLaptop ? Parts.NONE : new Parts(firstPart, lastPart); }
+
+private Tau outsideParts(Tau mark) {
         boolean isAmongThem =
                 firstPart.isSome() && mark.isAtLeast(firstPart) && (lastPart.isNone() || mark.isBefore(lastPart));
         return isAmongThem ? firstPart.previous() : mark;

@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.core.store.Batch;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -143,7 +144,7 @@ final class Commits {
             core.delivery.outboxes.notePart(stamp, more);
         }
         show.accept(done.arrival().main());
-        log(stamp, done.changes(), done.request().memo(), done.request().signature());
+        log(stamp, done.changes(), done.request().memo(), done.request().signature(), done.request().terms().more());
         core.jobs.fireOwn(firing, stamp, done.changes().size());
         return new Outcome.Committed(
                 core.plan.name(stamp), stamp.sortable(), done.request().generated());
@@ -169,7 +170,9 @@ final class Commits {
         core.delivery.deposits.log().append(stamp, (aliases.length == 0 ? entry : entry.bytes(aliases)).toBytes());
     }
 
-    void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) {
+    void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) { log(stamp, changes, memo, signature, null); }
+
+private void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature, @Nullable Boolean more) {
         Encoder entry =
                 new Encoder(96 + 64 * changes.size()).tau(core.meta.lastLogged).number(changes.size());
         for (Change change : changes) {
@@ -181,7 +184,9 @@ final class Commits {
             entry.text(memo.id()).bytes(record);
         }
         Signatures.put(stamp.clock(), signature, core.batch);
-        Signatures.appendTo(entry, memo != null, signature);
+        if (more == null) { Signatures.appendTo(entry, memo != null, signature); } else {
+// It comes after the pages of history and of aliases.
+Signatures.appendEvenIfNone(entry, memo != null, signature).bytes(Batch.NOTHING).bytes(Batch.NOTHING).number(more ? 1 : 0); }
         core.delivery.deposits.log().append(stamp, entry.toBytes());
     }
 }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import org.crosswalk.model.api.Parts;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -468,7 +469,10 @@ public final class PeerEngine implements Engine {
     }
 
     @Override
-    public long clock() {
+    public Parts parts() { return core.delivery.outboxes.parts(); }
+
+@Override
+public long clock() {
         return core.meta.clock;
     }
 

@@ -46,8 +46,8 @@ final class LogReader {
         return isDone;
     }
 
-    /** The changes of the next entries. It counts those as logged, and tells of each request with its answer, and of each page of kept history. */
-    List<Change> next(BiConsumer<String, byte[]> requests, Consumer<byte[]> history) {
+    /** The changes of the next entries. It counts those as logged, and tells of each request with its answer, of each page of kept history, and of each word on whether more is to come. */
+    List<Change> next(BiConsumer<String, byte[]> requests, Consumer<byte[]> history, BiConsumer<Tau, Boolean> parts) {
         Map<Tau, byte[]> page = new LinkedHashMap<>();
         pageBytes = 0;
         batch.scan(Space.LOG.key(), Space.LOG.key().tau(meta.lastLogged.next()), (key, entry) -> {
@@ -78,9 +78,8 @@ final class LogReader {
             if (in.hasMore()) {
                 history.accept(in.bytes());
             }
-            if (in.hasMore()) {
-                LoggedAliases.restore(in.bytes(), batch);
-            }
+            if (in.hasMore() && in.bytes() instanceof byte[] aliases && aliases.length > 0) { LoggedAliases.restore(aliases, batch); }
+if (in.hasMore()) { parts.accept(stamp, in.number() == 1); }
         });
         return changes;
     }

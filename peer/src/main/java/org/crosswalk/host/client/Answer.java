@@ -7,7 +7,7 @@ import org.crosswalk.model.value.Values;
 
 /** The rows of one query. JSON has fewer types than SQL, so dates come as texts and reals as decimals. */
 public record Answer(List<String> columns, List<List<Value>> rows) {
-    static Answer of(JsonNode result) {
+    public static Answer of(JsonNode result) {
         return new Answer(
                 result.path("columns").valueStream().map(JsonNode::asText).toList(),
                 result.path("rows")

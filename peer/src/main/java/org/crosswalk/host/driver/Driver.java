@@ -1,5 +1,6 @@
 package org.crosswalk.host.driver;
 
+import org.crosswalk.model.api.Parts;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Driver implements Receiver {
     /** What a turn has made durable, and may now be let out. */
-    private record Turn(Ready ready, Status status, List<Runnable> answers) {}
+    private record Turn(Ready ready, Status status, Parts parts, List<Runnable> answers) {}
+
+final WholeReads wholeReads = new WholeReads();
 
     private final Engine engine;
     private final Syncs store;
@@ -72,7 +75,7 @@ final class Driver implements Receiver {
         this.loop = links.loop();
         this.steps = steps;
         this.meters = meters;
-        this.status = engine.status();
+        this.status = engine.status(); wholeReads.publish(engine.parts(), () -> {});
     }
 
     /** After a failure the driver takes no more turns, and has to be stopped. */
@@ -229,7 +232,7 @@ final class Driver implements Receiver {
             throw new StartedOverException(isRecovering);
         }
         status = turn.status();
-        carryOut(turn.ready());
+        wholeReads.publish(turn.parts(), () -> carryOut(turn.ready()));
         turn.answers().forEach(Runnable::run);
         long nextAtMs = Math.min(inputsDueAtMs, turn.ready().wakeAtMs());
         if (tickEndsAtNs - System.nanoTime() > 0 && nextAtMs > Clock.nowMs()) {
@@ -257,7 +260,7 @@ final class Driver implements Receiver {
             }
             meters.syncs.addSince(syncStartNs);
         }
-        return new Turn(ready, after, answers);
+        return new Turn(ready, after, engine.parts(), answers);
     }
 
     private void carryOut(Ready ready) {

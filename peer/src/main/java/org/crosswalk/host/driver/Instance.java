@@ -71,7 +71,9 @@ public final class Instance {
         return tables;
     }
 
-    public StepPublisher steps() {
+    public WholeReads wholeReads() { return driver.wholeReads; }
+
+public StepPublisher steps() {
         return steps;
     }
 

@@ -1,5 +1,6 @@
 package org.crosswalk.host.http;
 
+import org.crosswalk.host.driver.WholeReads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -49,10 +50,11 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
         if (request.isHead()) {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
         }
-        if (!files.tryAcquire()) {
+        WholeReads reads = Readiness.instance(keeper).wholeReads();
+if (!files.tryAcquire()) {
             throw ApiError.overloaded();
         }
-        return worker.run(() -> SqlTables.retrying(() -> write(table, request.rights())))
+        return reads.run(check -> worker.run(() -> SqlTables.retrying(() -> write(table, request.rights(), check))))
                 .whenComplete((_, problem) -> {
                     if (problem != null) {
                         files.release();
@@ -60,12 +62,12 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
                 });
     }
 
-    private Reply write(Table table, @Nullable Rights rights) throws IOException {
+    private Reply write(Table table, @Nullable Rights rights, Runnable check) throws IOException {
         SqlTables tables = Readiness.instance(keeper).tables();
         FileChannel file = tables.temporaryFile();
         try {
             Csv csv = new Csv(new BufferedWriter(Channels.newWriter(file, UTF_8), CHUNK_BYTES));
-            tables.scan(table, rights, csv);
+            tables.scan(table, rights, csv); check.run();
             ChunkedNioFile chunks = new ChunkedNioFile(file, 0, file.size(), CHUNK_BYTES);
             // The length is sent where chunks are not, so that any client notices a cut.
             Map<String, String> headers =

@@ -38,10 +38,18 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
+        return "true".equals(request.parameter("parts"))
+                ? answer(request, () -> {})
+                : Readiness.instance(keeper).wholeReads().run(check -> answer(request, check));
+    }
+
+    private CompletableFuture<Reply> answer(Request request, Runnable check) {
         return workers.run(() -> {
             Query query = Query.read(request.body(), peer, request.rights());
             Rights rights = query.isForEdit() && request.rights() == null ? sentCells : request.rights();
-            return SqlTables.retrying(() -> run(query, rights));
+            Reply reply = SqlTables.retrying(() -> run(query, rights));
+            check.run();
+            return reply;
         });
     }
 

@@ -231,7 +231,7 @@ record Outbox(Session session, Installation installation) {
 
     /** A peer loses only the end of its log, so the search ends at the latest that it has. A receipt of that costs as much as its rows. */
     void unsendLost(Receipts receipts) throws SQLException, IOException {
-        List<String> lost = new ArrayList<>(List.of(""));
+        List<String> lost = new ArrayList<>();
         for (String transaction : session.texts("""
                 SELECT transaction FROM crosswalk.outbox WHERE transaction LIKE '%:%'
                 ORDER BY split_part(transaction, ':', 2)::numeric DESC""")) {
@@ -242,6 +242,9 @@ record Outbox(Session session, Installation installation) {
         }
         session.run("UPDATE crosswalk.outbox SET transaction = NULL WHERE transaction = ANY (?)", (Object)
                 lost.toArray(String[]::new));
+if (lost.size() > 1) {
+// They may be parts of one commit.
+setInParts(true); }
     }
 
     /** Drops the rounds before those of the last so many transactions, and any that is a week old, and notes the last that goes. */

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import org.crosswalk.host.client.Answer;
 import java.util.function.Consumer;
 import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -68,7 +69,7 @@ record PeerRows(RemoteTables remote) {
                             SqlText.name(table.name()),
                             SqlText.columns(table, columns),
                             part.stream().map(SqlText::row).collect(Collectors.joining(", ")));
-            for (List<Value> cells : remote.query(query).rows()) {
+            for (List<Value> cells : queryAmidParts(query).rows()) {
                 List<Value> row = Streams.zip(
                                 table.columns().stream(),
                                 cells.stream(),
@@ -80,7 +81,12 @@ record PeerRows(RemoteTables remote) {
         return found;
     }
 
-    /** What has happened under a key, oldest first. */
+    private Answer queryAmidParts(String query) throws IOException {
+byte[] body = Json.bytes(out -> { out.writeStartObject(); Json.writeStrings(out, "sql", List.of(query)); out.writeEndObject(); });
+return Answer.of(remote.client().send("POST", "/v1/query?parts=true", body).at("/results/0"));
+}
+
+/** What has happened under a key, oldest first. */
     List<Past> history(SharedTable shared, RowKey key) throws IOException {
         return history(
                 shared,

@@ -59,13 +59,13 @@ private final LaterRows laterRows;
         return remote;
     }
 
-    /** Other peers show nothing of what follows until {@link #endParts}. */
+    /** No query at any peer shows what follows until {@link #endParts}. */
     void beginParts() {
         isInParts = true;
     }
 
-    void endParts() throws IOException {
-        var _ = commitNothing(remote, UUID.randomUUID().toString());
+    /** The end is dated as early as it can be, since no commit that waits can be dated before it. */
+void endParts() throws IOException { var _ = post(remote, UUID.randomUUID().toString(), null, new Edit.Terms(false, false, null, List.of(), System.currentTimeMillis()), List.of());
         isInParts = false;
     }
 

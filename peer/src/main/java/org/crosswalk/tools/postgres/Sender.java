@@ -28,6 +28,9 @@ final class Sender {
     /** The peer may have taken the next batches just before a crash. Their edits cannot be made again, since it has gone on from there. */
     private boolean mayHaveForgotten = true;
 
+/** The peer may have lost the end of some parts with its disk, or the database their beginning in a restore. */
+private boolean mayAwaitAPart = true;
+
     Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter)
             throws IOException {
         reattachment = new Reattachment(outbox, writer.remote(), holds);
@@ -50,8 +53,7 @@ final class Sender {
         if (isInParts || holds.isDue()) {
             holds.retry(writer::sendWhole);
         }
-        if (isInParts) {
-            writer.endParts();
+        if (isInParts || mayAwaitAPart) { writer.endParts(); mayAwaitAPart = false;
             outbox.setInParts(false);
             outbox.session().commit();
         }

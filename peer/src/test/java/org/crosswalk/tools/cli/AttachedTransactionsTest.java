@@ -1,5 +1,8 @@
 package org.crosswalk.tools.cli;
 
+import static org.crosswalk.host.process.TestNetwork.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.crosswalk.host.client.PeerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -244,5 +247,28 @@ class AttachedTransactionsTest extends WithLikeCampuses {
 
         awaitAtPeer("south", GUESTS, "S1,,,", "S3,,,");
         awaitHeld(2);
+    }
+
+    @Test
+    void aStartEndsPartsOfWhichTheDatabaseKnowsNothing() throws Exception {
+        attach("north");
+        stopAttach("north");
+        PeerClient.of(registry.folder, registry.network.peer("north")).commit("""
+                {"more": true, "edits": [{"op": "insert", "table": "guest", "row": {"number": "S1"}}]}""".getBytes(UTF_8));
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S1|||");
+    }
+
+    @Test
+    void noQueryAtThePeerSeesPartOfAVeryLargeCommit() throws Exception {
+        attach("north");
+        north("INSERT INTO sitting (id) SELECT generate_series(1, %d)".formatted(10 * MOST_ROWS));
+
+        await("it shows", () -> {
+            int count = Integer.parseInt(registry.rows("north", "SELECT count(*) FROM sitting").getFirst());
+            assertThat(count).isIn(0, 10 * MOST_ROWS);
+            return count > 0;
+        });
     }
 }

@@ -1,5 +1,10 @@
 package org.crosswalk.tools.cli;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,6 +74,9 @@ class MergedEditsTest extends WithRegistry {
         post("south", part.formatted(1));
         registry.restart("south", scratch.resolve("south"));
         post("south", part.formatted(2));
+assertThatBothShowOnlyAtTheEnd(); }
+
+private void assertThatBothShowOnlyAtTheEnd() throws Exception {
         TestNetwork.await(
                 "north has both",
                 () -> client("south").status().links().getFirst().backlog() == 0
@@ -83,10 +91,19 @@ class MergedEditsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("each part is a transaction of its own at its origin")
-    void partsShowTogetherAtTheirOrigin() throws IOException {
-        post("south", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
-        assertThat(registry.rows("south", "SELECT * FROM exam")).isEmpty();
+    void partsShowTogetherAtTheirOrigin() throws Exception {
+        String part = "{'more': %s, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': %d}}]}";
+        post("south", part.formatted(true, 1));
+        registry.restart("south", scratch.resolve("south"));
+        try (ExecutorService readers = Executors.newCachedThreadPool()) {
+            Future<List<String>> query = readers.submit(() -> registry.rows("south", "SELECT id FROM exam ORDER BY id"));
+            Future<String> export = readers.submit(() -> registry.ok("export", "south", "exam"));
+            assertThatThrownBy(() -> query.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            post("south", part.formatted(false, 2));
+
+            assertThat(query.get()).containsExactly("1", "2");
+            assertThat(export.get().lines()).hasSize(3);
+        }
     }
 
     @ParameterizedTest
@@ -109,7 +126,6 @@ class MergedEditsTest extends WithRegistry {
     }
 
     @Test
-    @ExpectedToFail("the log that the neighbours give back does not say that more was to come")
     void partsStayHiddenAfterTheirOriginHasLostItsDisk() throws Exception {
         post("south", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
         TestNetwork.await("north has the part", () -> client("south").status().onOneDisk() == 0);
@@ -117,11 +133,8 @@ class MergedEditsTest extends WithRegistry {
         registry.restart("south", scratch.resolve("empty"));
         TestNetwork.await(
                 "south has recovered",
-                () -> registry.run("sql", "south", "SELECT 1").exitCode() == 0);
-        for (int i = 0; i < 20; i++) {
-            registry.ok("wait");
-            assertThat(exams()).isEmpty();
-        }
+                () -> { try { post("south", "{'id': 'second', 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 2}}]}"); return true; } catch (IOException _) { return false; } });
+assertThatBothShowOnlyAtTheEnd();
     }
 
     @Test
