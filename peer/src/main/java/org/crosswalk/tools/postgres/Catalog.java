@@ -59,6 +59,9 @@ public final class Catalog {
                  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x'))),
               (SELECT string_agg(pg_get_triggerdef(oid) || ';', E'\\n' ORDER BY tgname)
                FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal),
+              (SELECT string_agg(format('CREATE TABLE %1$s (); ALTER TABLE %2$s ATTACH PARTITION %1$s;', relid, c.oid::regclass), E'\\n' ORDER BY relid::text)
+                FROM pg_partition_tree(c.oid) WHERE level > 0 AND (EXISTS (SELECT FROM pg_constraint WHERE conrelid = relid AND coninhcount = 0)
+                  OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = relid AND indisunique AND NOT i.relispartition))),
               CASE WHEN relrowsecurity THEN format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY;', c.oid::regclass) END)
             FROM unnest(?::oid[]) WITH ORDINALITY chosen (oid, place) JOIN pg_class c USING (oid) ORDER BY place""";
 

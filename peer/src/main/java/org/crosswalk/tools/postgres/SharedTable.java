@@ -35,6 +35,12 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
     private static final Pattern EXACT_TYPES = Pattern.compile(
             "smallint|integer|bigint|double precision|boolean|date|text|timestamp with.*|(numeric|character varying).*");
 
+    /** PostgreSQL would pass over another locale's decimal mark, as if it parted thousands. */
+    private static final String MONEY = """
+            (SELECT (amount || CASE WHEN substring(amount FROM mark) <> concat(substring(0::money::text FROM mark))
+              THEN ' (its decimal mark is not that of lc_monetary)' ELSE '' END)::money
+            FROM (VALUES (%s, '([.,])[0-9]{1,2}[^0-9]*$')) m (amount, mark))""";
+
     private static final int CHARS_OF_A_SHORT_TEXT = 200;
     private static final int CHARS_OF_THE_LONGEST_NUMBER = 2 * Type.MAX_DIGITS + 2;
 
@@ -62,10 +68,10 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
         }
 
         /** Of a text. The peer's times are in UTC, whatever the session's zone. */
-        String cast(String text) {
-            return castType.equals("timestamp with time zone")
-                    ? "(" + text + "::timestamp AT TIME ZONE 'UTC')"
-                    : text + "::" + castType;
+        String cast(String text) { return switch (castType) {
+case "timestamp with time zone" -> "(" + text + "::timestamp AT TIME ZONE 'UTC')";
+case "money" -> MONEY.formatted(text);
+default -> text + "::" + castType; };
         }
     }
 

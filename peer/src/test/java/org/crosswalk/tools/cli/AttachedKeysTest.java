@@ -141,7 +141,7 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     @Test
     void aRowThatChangesItsPartitionKeepsOthersEdits() throws Exception {
-        moveToAnotherPartition("term = 2");
+        moveToAnotherPartition("term = 2", "2,appeal");
     }
 
     @Test
@@ -247,21 +247,22 @@ class AttachedKeysTest extends WithLikeCampuses {
         assertThat(north("SELECT number, remark FROM guest")).isEqualTo("S7|of Ann");
     }
 
-    @Test
-    @ExpectedToFail("without the log, nothing pairs a row whose only name is its key")
-    void aKeyThatPassesOnWithoutTheLogTakesNoEditsAlong() throws Exception {
+    /** Both leave the same table, so no comparison can tell them apart. */
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
+        "UPDATE guest SET name = 'Bob'; INSERT INTO guest (number, name) VALUES ('S7', 'Ann')"})
+    void withoutTheLogAKeyThatIsTheOnlyNameSaysWhoARowIs(String statements) throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
         attach("north");
         awaitAtPeer("south", "SELECT name FROM guest", "Ann");
-        south("UPDATE guest SET by_south = 'on Ann'");
         stopAttach("north");
-
+        south("UPDATE guest SET by_south = 'on S1'");
         north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
-        north("UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        north(statements);
+        assertThat(north(GUESTS)).isEqualTo("S1|Bob||\nS7|Ann||");
         attach("north");
-
-        registry.ok("wait");
-        assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", "S7,Ann,,on Ann");
+        awaitAtBoth(GUESTS, "S1|Bob||on S1", "S7|Ann||");
     }
 
     @Test
@@ -433,9 +434,19 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("the log has that just as it has a delete and the insert of another row")
-    void aRowThatChangesItsPartitionAndAValueKeepsOthersEdits() throws Exception {
-        moveToAnotherPartition("term = 2, name = 'Ann'");
+    void aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo() throws Exception {
+        moveToAnotherPartition("term = 2, name = 'Ann'", "2,");
+        assertThat(registry.run("status").out()).contains("orphaned");
+
+        stopAttach("north");
+        north("SELECT pg_create_logical_replication_slot('probe', 'pgoutput')");
+        String log = """
+                SELECT data FROM pg_logical_slot_get_binary_changes('probe', NULL, NULL, 'proto_version', '1', 'publication_names', 'crosswalk')
+                WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D')""";
+        north("UPDATE visit SET term = 1, name = 'Bob'; UPDATE visit SET term = 2, name = 'Ann'");
+        String ofUpdates = north(log);
+        north("DELETE FROM visit; INSERT INTO visit VALUES ('S1', 1, 'Bob'); DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')");
+        assertThat(north(log)).hasLineCount(4).isEqualTo(ofUpdates);
     }
 
     @Test
@@ -455,7 +466,7 @@ class AttachedKeysTest extends WithLikeCampuses {
         assertThat(north("SELECT number, name, remark FROM guest ORDER BY 1")).isEqualTo("S1|Bob|\nS2|Ann|of Ann");
     }
 
-    private void moveToAnotherPartition(String assignments) throws Exception {
+    private void moveToAnotherPartition(String assignments, String atSouth) throws Exception {
         north("""
                 ALTER TABLE visit RENAME TO plain; CREATE TABLE visit (LIKE plain INCLUDING ALL) PARTITION BY LIST (term); DROP TABLE plain;
                 CREATE TABLE first PARTITION OF visit FOR VALUES IN (1); CREATE TABLE rest PARTITION OF visit DEFAULT;
@@ -469,7 +480,7 @@ class AttachedKeysTest extends WithLikeCampuses {
         attach("north");
 
         registry.ok("wait");
-        assertThat(registry.rows("south", "SELECT term, by_south FROM visit")).containsExactly("2,appeal");
+        assertThat(registry.rows("south", "SELECT term, by_south FROM visit")).containsExactly(atSouth);
     }
 
     @Test
@@ -514,7 +525,7 @@ class AttachedKeysTest extends WithLikeCampuses {
     @Test
     void aRowThatChangesItsPartitionAndAValueIsKnownByItsId() throws Exception {
         north("ALTER TABLE visit ALTER guest SET DEFAULT gen_random_uuid()");
-        moveToAnotherPartition("term = 2, name = 'Ann'");
+        moveToAnotherPartition("term = 2, name = 'Ann'", "2,appeal");
     }
 
     @Test

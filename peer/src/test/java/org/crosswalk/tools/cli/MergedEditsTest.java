@@ -190,4 +190,14 @@ assertThatBothShowOnlyAtTheEnd();
         registry.ok("wait");
         assertThat(exams()).containsExactly("1,6,B", "2,9,B");
     }
+
+    @Test
+    @ExpectedToFail("no frame says that they are parts of one commit")
+    void partsAreHeldTogether() throws Exception {
+        registry.commit("north", "INSERT INTO seat VALUES (1, 9, NULL)");
+        post("east", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
+        post("east", "{'more': false, 'edits': [{'op': 'insert', 'table': 'seat', 'row': {'id': 2, 'number': 9}}]}");
+        TestNetwork.await("north holds the seat", () -> registry.run("held", "north").out().contains("unique"));
+        assertThat(exams()).isEmpty();
+    }
 }

@@ -1,0 +1,27 @@
+# What no comparison can know
+
+In each of these pairs, two histories leave `attach` the same input, and call for different results. So no program gets both right, and the manual has a rule instead.
+
+| input | one history | the other | the rule | test |
+|---|---|---|---|---|
+| No log. (S1, Ann) has become (S1, Bob) and (S7, Ann) | Ann gets S7, and Bob is entered | S1's name is corrected, and another Ann is entered | The key is the name, so edits stay with S1 | `AttachedKeysTest.withoutTheLogAKeyThatIsTheOnlyNameSaysWhoARowIs` runs both |
+| Detached. (1, L101, 6) has become (1, A200, 6) | The code is corrected | A reload drops L101, and gives its id to A200 | Held, until the administrator says which | `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated`, `AttachedAgainTest` |
+| Detached. (3, Cy) has become (3, New), and its origin has deleted it | Cy's name is corrected | Cy is deleted here too, and New is entered | A new row if most values differ; otherwise listed as orphaned | `AttachedAgainTest` |
+| The log deletes (S1, term 1, Bob) and inserts (S1, term 2, Ann) | One `UPDATE`, across partitions | A `DELETE` and an `INSERT` | Two rows. Another campus's unseen edit is listed as orphaned | `AttachedKeysTest.aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo` shows that the messages are the same bytes |
+
+## A new name while detached
+
+Only the first two were built.
+
+| option | outcome |
+|---|---|
+| An update, if the key or all else is the same | The first connector went by the key, and a reload overwrote another campus's student. With all else the same, a grade still moved to another course of six credits |
+| **Hold it and its children** | Nothing is lost or mixed up, and each meaning has a way on |
+| A delete and an insert, as after a lost slot | A correction loses other campuses' edits and unshared columns. And attaching the wrong database would delete every student whose id it also uses |
+| An insert beside the old row | A correction doubles the student and her grades, in silence |
+| An update if the table's file and its count of deletes are as they were | The counts are reported late, and reset by a crash. Any `VACUUM FULL`, delete or move to another server ends in the hold anyway |
+
+## The time of a commit
+
+A held commit is passed by later ones, and mostly lifts through one of them. An origin's transactions have stamps in their order, so it cannot be dated before those. Keeping them back instead would let one bad grade stop a campus.
+A comparison has no time to give: PostgreSQL keeps none with a row unless `track_commit_timestamp` is on, and none at all for a deleted one.
