@@ -1,6 +1,5 @@
 package org.crosswalk.core.aliases;
 
-import org.crosswalk.model.api.Parts;
 import com.google.common.collect.Iterators;
 import java.time.Instant;
 import java.util.Iterator;
@@ -14,6 +13,7 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Loss;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.Search;
 import org.crosswalk.model.api.Step;
@@ -161,10 +161,12 @@ abstract class ForwardingEngine implements Engine {
     }
 
     @Override
-    public Parts parts() { return core.parts(); }
+    public Parts parts() {
+        return core.parts();
+    }
 
-@Override
-public long clock() {
+    @Override
+    public long clock() {
         return core.clock();
     }
 

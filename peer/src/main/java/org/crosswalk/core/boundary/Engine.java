@@ -1,6 +1,5 @@
 package org.crosswalk.core.boundary;
 
-import org.crosswalk.model.api.Parts;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.api.Premises;
 import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.Search;
@@ -118,9 +118,11 @@ public interface Engine {
     long lastStep();
 
     /** Its latest transactions that no read may show apart. */
-default Parts parts() { return Parts.NONE; }
+    default Parts parts() {
+        return Parts.NONE;
+    }
 
-/** No transaction that it has made or heard of has a later clock. A core without editions need not say. */
+    /** No transaction that it has made or heard of has a later clock. A core without editions need not say. */
     default long clock() {
         return 0;
     }

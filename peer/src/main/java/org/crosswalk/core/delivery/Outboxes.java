@@ -1,6 +1,5 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.model.api.Parts;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +19,7 @@ import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -93,9 +93,11 @@ public final class Outboxes {
         sealer.notePart(stamp, hasMore);
     }
 
-    public Parts parts() { return sealer.parts(); }
+    public Parts parts() {
+        return sealer.parts();
+    }
 
-public Debt root(Tau wave) {
+    public Debt root(Tau wave) {
         return trees.root(wave);
     }
 

@@ -1,6 +1,5 @@
 package org.crosswalk.core.delivery;
 
-import org.crosswalk.model.api.Parts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import org.crosswalk.core.deposits.Deposits;
 import org.crosswalk.core.deposits.OwnLog;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.value.Tau;
 
 /**
@@ -103,9 +103,11 @@ final class Sealer {
         batch.setTau(LAST_PART, lastPart);
     }
 
-    Parts parts() { return isLaptop ? Parts.NONE : new Parts(firstPart, lastPart); }
+    Parts parts() {
+        return isLaptop ? Parts.NONE : new Parts(firstPart, lastPart);
+    }
 
-private Tau outsideParts(Tau mark) {
+    private Tau outsideParts(Tau mark) {
         boolean isAmongThem =
                 firstPart.isSome() && mark.isAtLeast(firstPart) && (lastPart.isNone() || mark.isBefore(lastPart));
         return isAmongThem ? firstPart.previous() : mark;

@@ -20,6 +20,7 @@ import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.request.IdMaker;
 import org.crosswalk.core.request.Intake;
 import org.crosswalk.core.request.VisibleRows;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
@@ -34,7 +35,7 @@ final class Attempt {
     private final Refusals refusals;
     private final Visibility visibility;
     private final Tau stamp;
-    private final long heard;
+    private final Meta meta;
     private final Replay replay;
     private final Editor editor;
     private final Arrival arrival;
@@ -52,7 +53,7 @@ final class Attempt {
         commits = core.commits;
         refusals = core.delivery.refusals;
         this.stamp = stamp;
-        heard = core.meta.clock;
+        meta = core.meta;
         this.visibility = visibility;
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
@@ -90,7 +91,7 @@ final class Attempt {
         } catch (ForbiddenException e) {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
-        if (accepted.terms().waitedMs() > 0 && stamp.clock() < heard) {
+        if (accepted.terms().waitedMs() > 0 && stamp.clock() < meta.clock) {
             bound = EarliestStamp.boundOf(stamp, changes, accepted.expects(), plan, replay.rows, visibility.tables());
             if (bound.isSome()) {
                 return new Outcome.Refused("too_early", "it must come after " + bound);
@@ -110,9 +111,9 @@ final class Attempt {
         return refusal != null ? refusal : editor.checkWhatReadersSee();
     }
 
-    /** If its stamp was dated back too far: what it has to come after. */
-    Tau bound() {
-        return bound;
+    /** If it was dated back and refused: what the next try has to come after, or never if that is not to be dated back. */
+    Tau nextBound(Tau last) {
+        return bound.isAfter(last) ? bound : Tau.NEVER;
     }
 
     Result result() {

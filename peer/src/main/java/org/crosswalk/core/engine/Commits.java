@@ -1,6 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.core.store.Batch;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.request.Memo;
 import org.crosswalk.core.request.Signatures;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.upgrade.names.OldIds;
@@ -65,17 +65,17 @@ final class Commits {
     /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. */
     @Nullable
     Outcome commit(Submission submission) {
-        long waitedMs = Edit.Terms.in(submission.edits()).waitedMs();
+
         Tau last = core.meta.lastStamp;
-        Tau bound = core.plan.network.edition() instanceof Edition edition ? edition.stamp() : Tau.NONE;
-        while (waitedMs > 0 && mayDateBack()) {
-            Attempt attempt = attemptAt(core.clock.datedBack(core.delivery.wallMs(), waitedMs, bound));
+        Tau bound = Tau.NONE;
+        while (datedBack(submission, bound) instanceof Tau stamp) {
+            core.clock.use(stamp);
+            Attempt attempt = attemptAt(stamp);
             if (commit(submission, attempt) instanceof Outcome.Committed committed) {
                 return committed;
             }
             core.meta.lastStamp = last;
-            waitedMs = attempt.bound().isAfter(bound) ? waitedMs : 0;
-            bound = attempt.bound();
+            bound = attempt.nextBound(bound);
         }
         Outcome outcome = commit(submission, attemptAt(core.clock.forTransaction(core.delivery.wallMs())));
         if (outcome instanceof Outcome.Refused
@@ -83,6 +83,16 @@ final class Commits {
             core.meta.lastStamp = last;
         }
         return outcome;
+    }
+
+    /** The unused stamp of a transaction that has waited. Null if it is to have that of now. */
+    @Nullable
+    Tau datedBack(Submission submission, Tau bound) {
+        long waitedMs = Edit.Terms.in(submission.edits()).waitedMs();
+        Tau defined = core.plan.network.edition() instanceof Edition edition ? edition.stamp() : Tau.NONE;
+        return waitedMs > 0 && !bound.equals(Tau.NEVER) && mayDateBack()
+                ? core.clock.datedBack(core.delivery.wallMs(), waitedMs, Tau.max(bound, defined))
+                : null;
     }
 
     /** An old copy of the disk would not know its last stamp. A campus judges a laptop's edit by what that had been sent. */
@@ -144,7 +154,12 @@ final class Commits {
             core.delivery.outboxes.notePart(stamp, more);
         }
         show.accept(done.arrival().main());
-        log(stamp, done.changes(), done.request().memo(), done.request().signature(), done.request().terms().more());
+        log(
+                stamp,
+                done.changes(),
+                done.request().memo(),
+                done.request().signature(),
+                done.request().terms().more());
         core.jobs.fireOwn(firing, stamp, done.changes().size());
         return new Outcome.Committed(
                 core.plan.name(stamp), stamp.sortable(), done.request().generated());
@@ -170,9 +185,12 @@ final class Commits {
         core.delivery.deposits.log().append(stamp, (aliases.length == 0 ? entry : entry.bytes(aliases)).toBytes());
     }
 
-    void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) { log(stamp, changes, memo, signature, null); }
+    void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature) {
+        log(stamp, changes, memo, signature, null);
+    }
 
-private void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature, @Nullable Boolean more) {
+    private void log(
+            Tau stamp, List<Change> changes, @Nullable Memo memo, Signature signature, @Nullable Boolean more) {
         Encoder entry =
                 new Encoder(96 + 64 * changes.size()).tau(core.meta.lastLogged).number(changes.size());
         for (Change change : changes) {
@@ -184,9 +202,15 @@ private void log(Tau stamp, List<Change> changes, @Nullable Memo memo, Signature
             entry.text(memo.id()).bytes(record);
         }
         Signatures.put(stamp.clock(), signature, core.batch);
-        if (more == null) { Signatures.appendTo(entry, memo != null, signature); } else {
-// It comes after the pages of history and of aliases.
-Signatures.appendEvenIfNone(entry, memo != null, signature).bytes(Batch.NOTHING).bytes(Batch.NOTHING).number(more ? 1 : 0); }
+        if (more == null) {
+            Signatures.appendTo(entry, memo != null, signature);
+        } else {
+            // It comes after the pages of history and of aliases.
+            Signatures.appendEvenIfNone(entry, memo != null, signature)
+                    .bytes(Batch.NOTHING)
+                    .bytes(Batch.NOTHING)
+                    .number(more ? 1 : 0);
+        }
         core.delivery.deposits.log().append(stamp, entry.toBytes());
     }
 }

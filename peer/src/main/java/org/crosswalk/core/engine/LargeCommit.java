@@ -28,6 +28,7 @@ final class LargeCommit {
 
     private final Core core;
     private final Tau stamp;
+    private final boolean isDatedBack;
     private final long dueMs;
     private final Branch branch;
     private final Batch batch;
@@ -38,21 +39,30 @@ final class LargeCommit {
     private Attempt.@Nullable Result result;
     private @Nullable Outcome answer;
     private boolean hasRun;
+    private Tau nextBound = Tau.NONE;
 
-    LargeCommit(Core core, Submission submission, long leadMs, IdMaker ids, Function<Runnable, Coroutine> coroutines) {
+    LargeCommit(
+            Core core,
+            Submission submission,
+            long leadMs,
+            Tau bound,
+            IdMaker ids,
+            Function<Runnable, Coroutine> coroutines) {
         this.core = core;
-        stamp = core.clock.ahead(core.delivery.wallMs(), leadMs);
+        Tau past = leadMs > 0 ? null : core.commits.datedBack(submission, bound);
+        isDatedBack = past != null;
+        stamp = past != null ? past : core.clock.ahead(core.delivery.wallMs(), leadMs);
         dueMs = core.delivery.nowMs() + leadMs;
         branch = core.trunk.branch();
         batch = new Batch(branch);
         replay = core.replay.branch(batch, core.limits);
         replay.rows.hiding = visibility = new Visibility(core.visibility, replay.rows);
         holds = core.holds.new OnBranch(replay.rows, visibility);
-        coroutine = coroutines.apply(() -> run(submission, ids));
+        coroutine = coroutines.apply(() -> run(submission, bound, ids));
         batch.paceBy(new Effort(replay.rows, core.limits.rowsOfLargeCommit() / 2, this::pause));
     }
 
-    private void run(Submission submission, IdMaker ids) {
+    private void run(Submission submission, Tau bound, IdMaker ids) {
         Attempt attempt = new Attempt(core, replay, visibility, holds.constraints(), stamp);
         try {
             answer = attempt.run(submission, ids, holds::tryOwn);
@@ -63,6 +73,8 @@ final class LargeCommit {
                     coroutine.pause();
                 }
                 result = attempt.result();
+            } else if (isDatedBack) {
+                nextBound = attempt.nextBound(bound);
             }
         } catch (Commits.TooLarge _) {
             answer = new Outcome.Refused(
@@ -113,7 +125,12 @@ final class LargeCommit {
 
     /** Whether an own transaction has got a later stamp, or it could still read the rows of another peer's that has one. */
     boolean isOvertaken() {
-        return core.meta.lastStamp.isAtLeast(stamp) || (!hasRun && core.meta.clock >= stamp.clock());
+        return core.meta.lastStamp.isAtLeast(stamp) || (!hasRun && !isDatedBack && core.meta.clock >= stamp.clock());
+    }
+
+    /** None unless it is to be tried again with a later stamp: see {@link Attempt#nextBound}. */
+    Tau nextBound() {
+        return nextBound;
     }
 
     boolean isOutdated() {
@@ -129,7 +146,7 @@ final class LargeCommit {
         core.trunk.dropBranch();
         core.batch.takeOver(batch);
         visibility.merge();
-        core.clock.useAhead(stamp);
+        core.clock.use(stamp);
         return core.commits.publish(result, core.replay.takeOver(result.firing()), holds::show);
     }
 

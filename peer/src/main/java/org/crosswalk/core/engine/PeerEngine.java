@@ -1,6 +1,5 @@
 package org.crosswalk.core.engine;
 
-import org.crosswalk.model.api.Parts;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -47,6 +46,7 @@ import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.HistoryQuery;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.api.Premises;
 import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.Search;
@@ -469,10 +469,12 @@ public final class PeerEngine implements Engine {
     }
 
     @Override
-    public Parts parts() { return core.delivery.outboxes.parts(); }
+    public Parts parts() {
+        return core.delivery.outboxes.parts();
+    }
 
-@Override
-public long clock() {
+    @Override
+    public long clock() {
         return core.meta.clock;
     }
 

@@ -10,6 +10,7 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.request.IdMaker;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
 /** The own transactions that are still to be answered. Large ones run one at a time, and small ones pass them. */
@@ -34,6 +35,7 @@ final class Submissions {
     private @Nullable LargeCommit running;
     private int tries;
     private long leadMs;
+    private Tau bound = Tau.NONE;
 
     Submissions(Identity identity, LongSupplier nonces, Function<Runnable, Coroutine> coroutines) {
         this.identity = identity;
@@ -114,7 +116,8 @@ final class Submissions {
     private LargeCommit begin(Core core, Submission first) {
         IdMaker ids = new IdMaker(core.idBlocks, identity.peerKey(), nonces.getAsLong());
         boolean isLast = ++tries == MOST_TRIES;
-        return new LargeCommit(core, first, isLast ? 0 : leadMs, ids, isLast ? Coroutine::withoutPauses : coroutines);
+        return new LargeCommit(
+                core, first, isLast ? 0 : leadMs, bound, ids, isLast ? Coroutine::withoutPauses : coroutines);
     }
 
     private @Nullable Outcome advance(Core core, LargeCommit commit) {
@@ -123,10 +126,12 @@ final class Submissions {
             return null;
         }
         running = null;
-        if (!commit.isOutdated()) {
+        if (commit.nextBound().isSome()) { // Others may go on changing its rows, so it gets one more try in the past.
+            bound = bound.isNone() ? commit.nextBound() : Tau.NEVER;
+            tries--;
+        } else if (!commit.isOutdated()) {
             return commit.finish();
-        }
-        if (commit.isOvertaken() && leadMs < LONGEST_LEAD_MS) {
+        } else if (commit.isOvertaken() && leadMs < LONGEST_LEAD_MS) {
             // Its answer waits for the lead, so that starts small, and finding it uses up no try.
             int edits = large.element().edits().size();
             int rows = edits < core.limits.rowsOfLargeCommit() ? core.limits.rowsOfLargeWave() : edits;
@@ -145,5 +150,6 @@ final class Submissions {
         running = null;
         tries = 0;
         leadMs = 0;
+        bound = Tau.NONE;
     }
 }

@@ -40,18 +40,15 @@ public final class StampClock {
         return take(from(earliest(wallMs)));
     }
 
-    /** For a transaction that was made a while ago. It comes after the last own one and after {@code seen}, but maybe not after all that has been heard. */
+    /** For a transaction that was made a while ago. It comes after the last own one and after {@code seen}, but maybe not after all that has been heard. It is not used until {@link #use}. */
     public Tau datedBack(long wallMs, long waitedMs, Tau seen) {
         long now = earliest(wallMs);
         long then = Math.max(
                 Tau.clockAt(wallMs - waitedMs), Tau.max(meta.lastStamp, seen).clock() + 1);
-        long heard = meta.clock;
-        Tau stamp = take(from(isRestored || isFarAhead ? now : Math.min(then, now)));
-        meta.clock = Math.max(meta.clock, heard);
-        return stamp;
+        return Tau.stamp(from(isRestored || isFarAhead ? now : Math.min(then, now)), self);
     }
 
-    /** A stamp that others are likely to stay before for so long. It is not used until {@link #useAhead}. */
+    /** A stamp that others are likely to stay before for so long. It is not used until {@link #use}. */
     public Tau ahead(long wallMs, long leadMs) {
         return Tau.stamp(from(earliest(wallMs) + leadMs * MICROS_OF_A_MS), self);
     }
@@ -62,7 +59,7 @@ public final class StampClock {
     }
 
     /** No later stamp has been used. */
-    public void useAhead(Tau stamp) {
+    public void use(Tau stamp) {
         meta.clock = Math.max(meta.clock, stamp.clock());
         meta.lastStamp = stamp;
     }

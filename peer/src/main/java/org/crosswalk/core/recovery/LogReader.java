@@ -78,8 +78,12 @@ final class LogReader {
             if (in.hasMore()) {
                 history.accept(in.bytes());
             }
-            if (in.hasMore() && in.bytes() instanceof byte[] aliases && aliases.length > 0) { LoggedAliases.restore(aliases, batch); }
-if (in.hasMore()) { parts.accept(stamp, in.number() == 1); }
+            if (in.hasMore() && in.bytes() instanceof byte[] aliases && aliases.length > 0) {
+                LoggedAliases.restore(aliases, batch);
+            }
+            if (in.hasMore()) {
+                parts.accept(stamp, in.number() == 1);
+            }
         });
         return changes;
     }

@@ -334,8 +334,10 @@ public final class Recovery {
     }
 
     private Phase replaySome() {
-        List<Change> changes =
-                log.next((id, answer) -> requests.restore(id, answer, delivery.wallMs()), worker::restoreHistory, delivery.outboxes::notePart);
+        List<Change> changes = log.next(
+                (id, answer) -> requests.restore(id, answer, delivery.wallMs()),
+                worker::restoreHistory,
+                delivery.outboxes::notePart);
         changes.forEach(openWaves::note);
         worker.replay(changes);
         return log.isDone() ? Phase.GATHERING : Phase.REPLAYING;

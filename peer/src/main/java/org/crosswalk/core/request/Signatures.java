@@ -55,10 +55,14 @@ public final class Signatures {
     /** Ends an entry of the log. An empty id stands for the memo that it lacks. */
     public static void appendTo(Encoder entry, boolean hasMemo, Signature signature) {
         if (!signature.equals(Signature.NONE)) {
-            appendEvenIfNone(entry, hasMemo, signature); } }
+            appendEvenIfNone(entry, hasMemo, signature);
+        }
+    }
 
-/** For an entry that goes on. */
-public static Encoder appendEvenIfNone(Encoder entry, boolean hasMemo, Signature signature) { return write(signature, hasMemo ? entry : entry.text("").bytes(Batch.NOTHING)); }
+    /** For an entry that goes on. */
+    public static Encoder appendEvenIfNone(Encoder entry, boolean hasMemo, Signature signature) {
+        return write(signature, hasMemo ? entry : entry.text("").bytes(Batch.NOTHING));
+    }
 
     /** For an entry that has neither memo nor signature, but something after them. */
     public static Encoder appendNone(Encoder entry) {

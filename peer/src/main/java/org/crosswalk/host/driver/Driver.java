@@ -1,6 +1,5 @@
 package org.crosswalk.host.driver;
 
-import org.crosswalk.model.api.Parts;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -20,6 +19,7 @@ import org.crosswalk.host.rocks.StoreException;
 import org.crosswalk.host.rocks.Syncs;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Parts;
 import org.crosswalk.model.api.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ final class Driver implements Receiver {
     /** What a turn has made durable, and may now be let out. */
     private record Turn(Ready ready, Status status, Parts parts, List<Runnable> answers) {}
 
-final WholeReads wholeReads = new WholeReads();
+    final WholeReads wholeReads = new WholeReads();
 
     private final Engine engine;
     private final Syncs store;
@@ -75,7 +75,8 @@ final WholeReads wholeReads = new WholeReads();
         this.loop = links.loop();
         this.steps = steps;
         this.meters = meters;
-        this.status = engine.status(); wholeReads.publish(engine.parts(), () -> {});
+        this.status = engine.status();
+        wholeReads.publish(engine.parts(), () -> {});
     }
 
     /** After a failure the driver takes no more turns, and has to be stopped. */

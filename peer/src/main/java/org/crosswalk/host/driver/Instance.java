@@ -71,9 +71,11 @@ public final class Instance {
         return tables;
     }
 
-    public WholeReads wholeReads() { return driver.wholeReads; }
+    public WholeReads wholeReads() {
+        return driver.wholeReads;
+    }
 
-public StepPublisher steps() {
+    public StepPublisher steps() {
         return steps;
     }
 

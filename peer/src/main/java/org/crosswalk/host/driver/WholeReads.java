@@ -42,10 +42,13 @@ public final class WholeReads {
         };
         return atStart.copy()
                 .completeOnTimeout(false, LONGEST_WAIT_SECONDS, SECONDS)
-                .thenCompose(isWhole -> isWhole
-                        ? read.apply(check)
-                        : CompletableFuture.failedFuture(new UnavailableException(
-                                "unavailable", "a very large commit has come only in part; if 'crosswalk attach' has stopped, start it again")))
+                .thenCompose(
+                        isWhole -> isWhole
+                                ? read.apply(check)
+                                : CompletableFuture.failedFuture(
+                                        new UnavailableException(
+                                                "unavailable",
+                                                "a very large commit has come only in part; if 'crosswalk attach' has stopped, start it again")))
                 .exceptionallyCompose(problem -> Throwables.getRootCause(problem) instanceof OvertakenException
                         ? run(read)
                         : CompletableFuture.failedFuture(problem));

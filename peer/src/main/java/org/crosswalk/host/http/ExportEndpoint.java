@@ -1,6 +1,5 @@
 package org.crosswalk.host.http;
 
-import org.crosswalk.host.driver.WholeReads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.crosswalk.host.csv.SheetWriter;
 import org.crosswalk.host.driver.Keeper;
+import org.crosswalk.host.driver.WholeReads;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
@@ -51,7 +51,7 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
         }
         WholeReads reads = Readiness.instance(keeper).wholeReads();
-if (!files.tryAcquire()) {
+        if (!files.tryAcquire()) {
             throw ApiError.overloaded();
         }
         return reads.run(check -> worker.run(() -> SqlTables.retrying(() -> write(table, request.rights(), check))))
@@ -67,7 +67,8 @@ if (!files.tryAcquire()) {
         FileChannel file = tables.temporaryFile();
         try {
             Csv csv = new Csv(new BufferedWriter(Channels.newWriter(file, UTF_8), CHUNK_BYTES));
-            tables.scan(table, rights, csv); check.run();
+            tables.scan(table, rights, csv);
+            check.run();
             ChunkedNioFile chunks = new ChunkedNioFile(file, 0, file.size(), CHUNK_BYTES);
             // The length is sent where chunks are not, so that any client notices a cut.
             Map<String, String> headers =

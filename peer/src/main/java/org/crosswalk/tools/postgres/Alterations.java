@@ -73,7 +73,8 @@ final class Alterations {
         return new KeyTrail(Maps.transformValues(installation.tables(), shared -> {
             if (!unaltered.containsEntry(shared.oid(), WHOLE_TABLE)) {
                 return unaltered.containsEntry(shared.oid(), PARTITIONS) && !alters(shared, shared.key())
- ? KeyTrail.Certainty.UNLESS_EMPTIED : KeyTrail.Certainty.NONE;
+                        ? KeyTrail.Certainty.UNLESS_EMPTIED
+                        : KeyTrail.Certainty.NONE;
             }
             if (!alters(shared, shared.key())) {
                 return KeyTrail.Certainty.SURE;

@@ -111,10 +111,16 @@ final class Arrivals {
 
     /** @param heard the number of the peer's last transaction of its own that PostgreSQL now has */
     private void endRound(long heard) throws SQLException, IOException {
-// An earlier release has not noted it. The peer's next transaction comes after all that it has shown.
-long seen = LaterRows.lastSeen(session) == 0 ? Outbox.numberOf(PeerWriter.commitNothing(remote, UUID.randomUUID().toString())) : Math.max(heard, feed.pending().lastOfAll());
+        // An earlier release has not noted it. The peer's next transaction comes after all that it has shown.
+        long seen = LaterRows.lastSeen(session) == 0
+                ? Outbox.numberOf(
+                        PeerWriter.commitNothing(remote, UUID.randomUUID().toString()))
+                : Math.max(heard, feed.pending().lastOfAll());
         session.run(
-                "UPDATE crosswalk.state SET event = ?, round = round + 1, heard = greatest(heard, ?), seen = greatest(seen, ?)", feed.pass(), heard, seen);
+                "UPDATE crosswalk.state SET event = ?, round = round + 1, heard = greatest(heard, ?), seen = greatest(seen, ?)",
+                feed.pass(),
+                heard,
+                seen);
         session.commit();
     }
 

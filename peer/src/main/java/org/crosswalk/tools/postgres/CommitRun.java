@@ -103,7 +103,10 @@ final class CommitRun {
             Changes changes = feed.pending().translate(commit, orphans);
             List<RowChange> both = Stream.concat(commit.list().stream(), changes.list().stream())
                     .toList();
-            if (!orphans.isEmpty() || !new Replacements(changes, outbox.installation()).ofParents().isEmpty()
+            if (!orphans.isEmpty()
+                    || !new Replacements(changes, outbox.installation())
+                            .ofParents()
+                            .isEmpty()
                     || Crossing.ofCommit(commit, arrivals).hasMetOthers()
                     || both.stream()
                             .flatMap(change -> Stream.concat(change.keys(), change.newParents().stream()))

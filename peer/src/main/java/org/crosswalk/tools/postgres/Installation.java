@@ -59,7 +59,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         }
         List<String> state = claim(session, peer);
         Alterations.takeOver(session);
-session.run("SET session_replication_role = replica");
+        session.run("SET session_replication_role = replica");
         SequencedMap<String, SharedTable> tables = new TableFinder(session, peer, mappings, schemaText).findAll();
         Bases bases = new Bases(session);
         for (var table : tables.entrySet()) {
@@ -111,7 +111,9 @@ session.run("SET session_replication_role = replica");
             throw new SQLException("another attach is running on this database", e.getSQLState(), e);
         }
         // Its ALTER TABLE would wait for a running pg_dump.
-        if (session.texts("SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'seen'").isEmpty()) {
+        if (session.texts(
+                        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'seen'")
+                .isEmpty()) {
             session.run(SCHEMA);
         }
         // A dump that is restored beside its original has that one's slot.

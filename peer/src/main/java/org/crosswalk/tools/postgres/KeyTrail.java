@@ -56,9 +56,11 @@ final class KeyTrail {
             first = key;
         }
         if (next != null) {
- if (first != null) { firstKeys.put(next, first); }
- noteInserted(next);
-}
+            if (first != null) {
+                firstKeys.put(next, first);
+            }
+            noteInserted(next);
+        }
     }
 
     /** For a table of which nothing else is known. */
@@ -69,8 +71,11 @@ final class KeyTrail {
 
     /** If a row of the base had this key and has not been seen to leave, the keys have been rewritten or its partition emptied. */
     void noteInserted(RowKey key) {
- if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {
- vacated.put(key.table(), key.values()); } else if (certainty(key.table()) == Certainty.UNLESS_EMPTIED) { noteUnknown(key.table()); }
+        if (certainties.getOrDefault(key.table(), Certainty.SURE) != Certainty.SURE && vacated.size() < MOST_KEYS) {
+            vacated.put(key.table(), key.values());
+        } else if (certainty(key.table()) == Certainty.UNLESS_EMPTIED) {
+            noteUnknown(key.table());
+        }
     }
 
     void noteTruncated(String table) {
@@ -89,7 +94,8 @@ final class KeyTrail {
         return truncated.contains(shared.table().name());
     }
 
-    Certainty certainty(String table) { return certainties.getOrDefault(table, Certainty.NONE);
+    Certainty certainty(String table) {
+        return certainties.getOrDefault(table, Certainty.NONE);
     }
 
     /** Each key that a row has left, followed by the one that it has now, or by NULLs. */

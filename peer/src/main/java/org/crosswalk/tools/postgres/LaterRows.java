@@ -3,11 +3,8 @@ package org.crosswalk.tools.postgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,7 +24,7 @@ final class LaterRows {
     /** No transaction that has arrived has a higher number. It is 0 if that is not known. */
     private final long seen;
 
-    private final Map<String, Set<RowKey>> emptied = new HashMap<>();
+    private final Map<String, Map<RowKey, String>> refilled = new HashMap<>();
 
     LaterRows(Session session, Installation installation, PeerRows peer) throws SQLException {
         this.peer = peer;
@@ -36,29 +33,54 @@ final class LaterRows {
     }
 
     static long lastSeen(Session session) throws SQLException {
-        return Long.parseLong(session.texts("SELECT coalesce(seen, 0) FROM crosswalk.state").getFirst());
+        return Long.parseLong(
+                session.texts("SELECT coalesce(seen, 0) FROM crosswalk.state").getFirst());
     }
 
-    /** The keys that have been empty since, as of the first question. */
-    Set<RowKey> emptiedIn(String table) throws IOException {
-        if (emptied.get(table) instanceof Set<RowKey> known) {
+    /** The keys that have been empty since and have got a row again, with the transaction that brought it. As of the first question. */
+    Map<RowKey, String> refilledIn(String table) throws IOException {
+        if (refilled.get(table) instanceof Map<RowKey, String> known) {
             return known;
         }
-        Set<RowKey> keys = new HashSet<>();
+        Map<RowKey, String> keys = new HashMap<>();
+        Set<RowKey> emptied = new HashSet<>();
+        Map<RowKey, RowKey> firstKeys = new HashMap<>();
         if (seen > 0) {
-            peer.historySince(installation.table(table), Instant.ofEpochMilli(Tau.stamp(seen, 0).wallMs()), past -> {
-                if (past.change().after() == null && keys.size() < MOST_KEYS) {
-                    keys.add(past.change().key());
-                }
-            });
+            peer.historySince(
+                    installation.table(table),
+                    Instant.ofEpochMilli(Tau.stamp(seen, 0).wallMs()),
+                    past -> {
+                        RowKey key = past.change().key();
+                        if (past.change().after() == null) {
+                            if (emptied.size() < MOST_KEYS) {
+                                emptied.add(key);
+                            }
+                        } else if (past.change().before() == null || past.movedFrom() != null) {
+                            firstKeys.compute(
+                                    key,
+                                    (_, _) -> past.movedFrom() instanceof RowKey old
+                                            ? firstKeys.getOrDefault(old, old)
+                                            : null);
+                            keys.compute(
+                                    key,
+                                    (_, _) -> emptied.contains(key) && !key.equals(firstKeys.get(key))
+                                            ? past.transaction()
+                                            : null);
+                        }
+                    });
         }
-        emptied.put(table, keys);
+        refilled.put(table, keys);
         return keys;
     }
 
+    /** A row that an undo has brought back rests on its first insert. */
     boolean has(RowKey key) throws IOException {
-        Set<String> inserts = emptiedIn(key.table()).contains(key) ? peer.supportsOf(key, false) : Set.of();
-        return !inserts.isEmpty() && inserts.stream().allMatch(name -> !peer.isOwn(name) && Outbox.numberOf(name) > seen);
+        if (!(refilledIn(key.table()).get(key) instanceof String transaction)) {
+            return false;
+        }
+        Set<String> inserts = peer.supportsOf(key, false);
+        return inserts.contains(transaction)
+                && inserts.stream().allMatch(name -> !peer.isOwn(name) && Outbox.numberOf(name) > seen);
     }
 
     /** Those whose rows a commit changes, or newly refers to. */

@@ -242,9 +242,10 @@ record Outbox(Session session, Installation installation) {
         }
         session.run("UPDATE crosswalk.outbox SET transaction = NULL WHERE transaction = ANY (?)", (Object)
                 lost.toArray(String[]::new));
-if (lost.size() > 1) {
-// They may be parts of one commit.
-setInParts(true); }
+        if (lost.size() > 1) {
+            // They may be parts of one commit.
+            setInParts(true);
+        }
     }
 
     /** Drops the rounds before those of the last so many transactions, and any that is a week old, and notes the last that goes. */

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.Set;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.crosswalk.model.value.Value;
 
@@ -92,8 +92,9 @@ final class PeerCopy {
         for (SharedTable shared : installation.tables().values()) {
             copy.run("ANALYZE " + copyOf(shared).name());
         }
-        List<Changes> lookalikes = lookalikes(writer.unshared(), lanes.heldCommits().all());
-// After the first copy the parts share one transaction, since any of the peer's may span them all.
+        List<Changes> lookalikes =
+                lookalikes(writer.unshared(), lanes.heldCommits().all());
+        // After the first copy the parts share one transaction, since any of the peer's may span them all.
         boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
         var _ = new Differences(
                         copy,
@@ -107,7 +108,7 @@ final class PeerCopy {
                         })
                 .read("Writing PostgreSQL", reporter);
         settle(lookalikes, holds, patientWriter);
-// A row may have been refused for want of a later part.
+        // A row may have been refused for want of a later part.
         holds.retry(patientWriter);
     }
 
@@ -115,11 +116,13 @@ final class PeerCopy {
     private List<Changes> lookalikes(UnsharedValues unshared, Changes heldCommits) throws SQLException, IOException {
         List<Changes> replacements = new ArrayList<>();
         for (SharedTable shared : Iterables.filter(installation.tables().values(), unshared::areIn)) {
-            Set<RowKey> emptied = Sets.difference(unshared.laterRows().emptiedIn(shared.table().name()), heldCommits.keys());
-            for (List<RowKey> keys : Iterables.partition(emptied, Session.ROWS_A_FETCH)) {
+            Set<RowKey> refilled = Sets.difference(
+                    unshared.laterRows().refilledIn(shared.table().name()).keySet(), heldCommits.keys());
+            for (List<RowKey> keys : Iterables.partition(refilled, Session.ROWS_A_FETCH)) {
                 var ofThePeer = copy.findIn(_ -> copyOf(shared), keys);
                 for (var row : copy.findInBases(installation, keys).entrySet()) {
-                    if (row.getValue().equals(ofThePeer.get(row.getKey())) && unshared.laterRows().has(row.getKey())) {
+                    if (row.getValue().equals(ofThePeer.get(row.getKey()))
+                            && unshared.laterRows().has(row.getKey())) {
                         RowChange delete = new RowChange(shared, row.getValue(), null);
                         replacements.add(Changes.of(List.of(delete, delete.reversed())));
                     }

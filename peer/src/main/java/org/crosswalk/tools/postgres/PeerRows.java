@@ -1,8 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import org.crosswalk.host.client.Answer;
-import java.util.function.Consumer;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -18,11 +15,14 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
@@ -82,11 +82,16 @@ record PeerRows(RemoteTables remote) {
     }
 
     private Answer queryAmidParts(String query) throws IOException {
-byte[] body = Json.bytes(out -> { out.writeStartObject(); Json.writeStrings(out, "sql", List.of(query)); out.writeEndObject(); });
-return Answer.of(remote.client().send("POST", "/v1/query?parts=true", body).at("/results/0"));
-}
+        byte[] body = Json.bytes(out -> {
+            out.writeStartObject();
+            Json.writeStrings(out, "sql", List.of(query));
+            out.writeEndObject();
+        });
+        return Answer.of(
+                remote.client().send("POST", "/v1/query?parts=true", body).at("/results/0"));
+    }
 
-/** What has happened under a key, oldest first. */
+    /** What has happened under a key, oldest first. */
     List<Past> history(SharedTable shared, RowKey key) throws IOException {
         return history(
                 shared,
@@ -112,13 +117,16 @@ return Answer.of(remote.client().send("POST", "/v1/query?parts=true", body).at("
     }
 
     void historySince(SharedTable shared, Instant time, Consumer<Past> entries) throws IOException {
- history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY)), entries);
-}
+        history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY)), entries);
+    }
 
-private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException { List<Past> entries = new ArrayList<>();
-history(shared, limits, entries::add); return entries; }
+    private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException {
+        List<Past> entries = new ArrayList<>();
+        history(shared, limits, entries::add);
+        return entries;
+    }
 
-private void history(SharedTable shared, Map<String, String> limits, Consumer<Past> entries) throws IOException {
+    private void history(SharedTable shared, Map<String, String> limits, Consumer<Past> entries) throws IOException {
         Map<String, String> question = new HashMap<>(limits);
         question.put("table", shared.table().name());
         try {
@@ -145,13 +153,20 @@ private void history(SharedTable shared, Map<String, String> limits, Consumer<Pa
             if (e.status() != 400 && e.status() != 409) {
                 throw e;
             }
-        } }
+        }
+    }
 
-/** The transactions that support a row, and are held or are not. */
-Set<String> supportsOf(RowKey key, boolean areHeld) throws IOException {
- return remote.why(remote.table(key.table()), key.values()).path("existence").valueStream().filter(source -> source.path("state").asText().equals("held") == areHeld).map(source -> source.path("transaction").asText()).collect(Collectors.toSet()); }
+    /** The transactions that support a row, and are held or are not. */
+    Set<String> supportsOf(RowKey key, boolean areHeld) throws IOException {
+        return remote.why(remote.table(key.table()), key.values())
+                .path("existence")
+                .valueStream()
+                .filter(source -> source.path("state").asText().equals("held") == areHeld)
+                .map(source -> source.path("transaction").asText())
+                .collect(Collectors.toSet());
+    }
 
-boolean isOwn(String transaction) {
+    boolean isOwn(String transaction) {
         return transaction.startsWith(remote.peer().name() + ":");
     }
 

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.LinkedHashMap;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +22,6 @@ import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
-import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Commits changes at the peer. Each method gives the reason if the peer refuses. */
@@ -36,7 +35,7 @@ final class PeerWriter {
     private final PeerFeed feed;
     private final List<Lane> arrivals;
     private final PastMoves pastMoves;
-private final LaterRows laterRows;
+    private final LaterRows laterRows;
     private boolean isInParts;
 
     /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
@@ -48,11 +47,13 @@ private final LaterRows laterRows;
     }
 
     /** @param arrivals what PostgreSQL has yet to take of the steps that the feed has passed */
-    PeerWriter(RemoteTables remote, Outbox outbox, PeerFeed feed, List<Lane> arrivals) throws SQLException { this.remote = remote;
+    PeerWriter(RemoteTables remote, Outbox outbox, PeerFeed feed, List<Lane> arrivals) throws SQLException {
+        this.remote = remote;
         this.outbox = outbox;
         this.feed = feed;
         this.arrivals = arrivals;
-        pastMoves = new PastMoves(new PeerRows(remote)); laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
+        pastMoves = new PastMoves(new PeerRows(remote));
+        laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
     }
 
     RemoteTables remote() {
@@ -65,7 +66,13 @@ private final LaterRows laterRows;
     }
 
     /** The end is dated as early as it can be, since no commit that waits can be dated before it. */
-void endParts() throws IOException { var _ = post(remote, UUID.randomUUID().toString(), null, new Edit.Terms(false, false, null, List.of(), System.currentTimeMillis()), List.of());
+    void endParts() throws IOException {
+        var _ = post(
+                remote,
+                UUID.randomUUID().toString(),
+                null,
+                new Edit.Terms(false, false, null, List.of(), System.currentTimeMillis()),
+                List.of());
         isInParts = false;
     }
 
@@ -116,8 +123,13 @@ void endParts() throws IOException { var _ = post(remote, UUID.randomUUID().toSt
             throws SQLException, IOException, InterruptedException {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
         SequencedMap<Outbox.Batch, Changes> plain = new LinkedHashMap<>();
-for (var commit : commits.entrySet()) { if (!feed.isOpen() && !laterRows.in(commit.getValue()).isEmpty()) { break; } plain.put(commit.getKey(), commit.getValue()); }
-CommitRun.Result result = run.send(plain);
+        for (var commit : commits.entrySet()) {
+            if (!feed.isOpen() && !laterRows.in(commit.getValue()).isEmpty()) {
+                break;
+            }
+            plain.put(commit.getKey(), commit.getValue());
+        }
+        CommitRun.Result result = run.send(plain);
         outbox.markSent(result.transactions());
         commits.forEach((batch, commit) -> {
             if (result.transactions().get(batch.id()) instanceof String transaction) {
@@ -169,9 +181,12 @@ CommitRun.Result result = run.send(plain);
         if (answer.refusal.isEmpty()) {
             noteSent(id, crossing, answer.transaction);
         } else if (answer.isAboutChildren) {
- // PostgreSQL has kept children that the peer's cascade would delete.
- Changes inPlace = new Replacements(commit, outbox.installation()).asUpdates();
- if (inPlace.passedKeys().size() < commit.passedKeys().size()) { return send(id, inPlace, waitedMs); } }
+            // PostgreSQL has kept children that the peer's cascade would delete.
+            Changes inPlace = new Replacements(commit, outbox.installation()).asUpdates();
+            if (inPlace.passedKeys().size() < commit.passedKeys().size()) {
+                return send(id, inPlace, waitedMs);
+            }
+        }
         return answer.refusal;
     }
 
@@ -184,10 +199,13 @@ CommitRun.Result result = run.send(plain);
         for (int tries = 1; ; ) {
             List<RowChange> orphans = new ArrayList<>();
             Long step = followsTheFeed ? feed.readForACommit() : null;
-            Changes changes = followsTheFeed && step == null ? withoutTheStream(translation.now(orphans), newKeys, orphans) : translation.now(orphans);
-            Replacements replacements = new Replacements(followsTheFeed ? changes : Changes.NONE, outbox.installation());
-if (edits == null || !changes.list().equals(tried)) {
-replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
+            Changes changes = followsTheFeed && step == null
+                    ? withoutTheStream(translation.now(orphans), newKeys, orphans)
+                    : translation.now(orphans);
+            Replacements replacements =
+                    new Replacements(followsTheFeed ? changes : Changes.NONE, outbox.installation());
+            if (edits == null || !changes.list().equals(tried)) {
+                replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
                 tried = changes.list();
                 edits = new Edits(
                         changes,
@@ -229,7 +247,7 @@ replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
                     edits.lookUp(rows);
                 } else {
                     replacements.requireKnownChildren(outbox.session(), rows, feed.pending());
-boolean isStale = e.code().equals("stale");
+                    boolean isStale = e.code().equals("stale");
                     return new Answer(
                             Outbox.NO_TRANSACTION,
                             Optional.of((isStale ? "a deleted row has a child that PostgreSQL lacks: " : "")
@@ -241,10 +259,15 @@ boolean isStale = e.code().equals("stale");
     }
 
     /** @param newKeys those that have been found for its rows. It looks for them if another row has one of its keys */
-    private Changes withoutTheStream(Changes commit, Map<RowKey, RowKey> newKeys, List<RowChange> orphans) throws IOException {
+    private Changes withoutTheStream(Changes commit, Map<RowKey, RowKey> newKeys, List<RowChange> orphans)
+            throws IOException {
         Set<RowKey> later = laterRows.in(commit);
         if (!later.isEmpty() && newKeys.isEmpty()) {
-            newKeys.putAll(newKeysOf(commit.list().stream().filter(change -> change.before() != null).toList(), commit));
+            newKeys.putAll(newKeysOf(
+                    commit.list().stream()
+                            .filter(change -> change.before() != null)
+                            .toList(),
+                    commit));
         }
         return commit.map(change -> {
             if ((later.contains(change.oldKey()) && !newKeys.containsKey(change.oldKey()))

@@ -102,9 +102,15 @@ final class PendingSteps {
     }
 
     /** The same for the transactions of all origins. */
-long lastOfAll() { return transactions.stream().flatMap(List::stream).mapToLong(Outbox::numberOf).max().orElse(0); }
+    long lastOfAll() {
+        return transactions.stream()
+                .flatMap(List::stream)
+                .mapToLong(Outbox::numberOf)
+                .max()
+                .orElse(0);
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return transactions.isEmpty();
     }
 
@@ -151,7 +157,8 @@ boolean isEmpty() {
 
     /** Whether the steps have brought a row to this key that PostgreSQL has not sent. */
     boolean hasBrought(RowKey key) {
-        return lives.at(key, HEAD) instanceof PeerLives.Life holder && holder.isNew
+        return lives.at(key, HEAD) instanceof PeerLives.Life holder
+                && holder.isNew
                 && !(sent.at(key) instanceof SentRows.Row row && lifeOf(row) == holder);
     }
 

@@ -32,7 +32,9 @@ final class Reattachment {
     private final long attached;
 
     /** The peer's log remembers the ids of requests, also after a lost disk. All installations use one id, each just after its own. */
-    Reattachment(Outbox outbox, RemoteTables remote, RefusedTransactions holds) throws IOException { this.outbox = outbox; this.holds = holds;
+    Reattachment(Outbox outbox, RemoteTables remote, RefusedTransactions holds) throws IOException {
+        this.outbox = outbox;
+        this.holds = holds;
         peer = new PeerRows(remote);
         attached = Outbox.numberOf(PeerWriter.commitNothing(
                 remote, "attached PostgreSQL " + outbox.installation().ownMark()));
@@ -67,12 +69,14 @@ final class Reattachment {
             List<Value> own = Objects.requireNonNull(insert.after());
             List<Value> there = present.get(insert.key());
             List<RowKey> oldParents = new ArrayList<>(insert.newParents());
-            oldParents.removeIf(key -> holds.brings(key) || (news.get(key) instanceof RowChange parent && parent.before() == null));
+            oldParents.removeIf(
+                    key -> holds.brings(key) || (news.get(key) instanceof RowChange parent && parent.before() == null));
             if (there != null && hasAnotherParent(insert, there, oldParents)) {
                 news.put(insert.key(), insert);
                 continue;
             }
-            if (there == null ? hasLeft(oldParents)
+            if (there == null
+                    ? hasLeft(oldParents)
                     : !different(shared, there, own).isEmpty()
                             && shared.naming().mayBeOne(own, there)
                             && hasLeft(List.of(insert.key()))) {
@@ -157,8 +161,10 @@ final class Reattachment {
         }
         List<RowKey> oldParents = new ArrayList<>();
         for (RowKey key : sentParents) {
-            if (!key.isReal() || peer.history(outbox.installation().table(key.table()), key).stream()
-                    .noneMatch(past -> isOfThisAttachment(past) && past.change().before() == null)) {
+            if (!key.isReal()
+                    || peer.history(outbox.installation().table(key.table()), key).stream()
+                            .noneMatch(past ->
+                                    isOfThisAttachment(past) && past.change().before() == null)) {
                 oldParents.add(key);
             }
         }
@@ -175,10 +181,12 @@ final class Reattachment {
                         && shared.tellsRowsApart(i, gone.get(i))
                         && !gone.get(i).equals(shared.table().columns().get(i).defaultValue()))
                 .toList();
-        List<Integer> changed = telling.stream().filter(i -> !gone.get(i).equals(own.get(i))).toList();
+        List<Integer> changed =
+                telling.stream().filter(i -> !gone.get(i).equals(own.get(i))).toList();
         return (shared.naming().isNamedByKey() || shared.naming().names().isEmpty())
                 && shared.key().size() == 1
-                && shared.naming().references().stream().noneMatch(key -> key.columns().equals(shared.key()))
+                && shared.naming().references().stream()
+                        .noneMatch(key -> key.columns().equals(shared.key()))
                 && 2 * changed.size() > telling.size()
                 && changed.stream().anyMatch(i -> gone.get(i) instanceof Value.Text);
     }
@@ -196,8 +204,7 @@ final class Reattachment {
             if (since.stream().anyMatch(past -> past.change().after() == null)
                     && since.getFirst().change().before() instanceof List<Value> then
                     && !then.equals(since.getLast().change().after())
-                    && since.stream()
-                            .noneMatch(this::isOfThisAttachment)) {
+                    && since.stream().noneMatch(this::isOfThisAttachment)) {
                 return true;
             }
         }

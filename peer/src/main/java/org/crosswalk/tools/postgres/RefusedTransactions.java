@@ -126,7 +126,8 @@ final class RefusedTransactions implements Lane {
         return !holds.isEmpty()
                 && changes.list().stream()
                         .flatMap(change -> change.newParents().stream())
-                        .anyMatch(parent -> brings(parent) && !changes.fills(parent)); }
+                        .anyMatch(parent -> brings(parent) && !changes.fills(parent));
+    }
 
     /** Whether a held transaction brings a row to this key. */
     boolean brings(RowKey key) {

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -37,11 +36,15 @@ record Replacements(Changes commit, Installation installation) {
         var replaced = RowKey.byTable(ofParents());
         for (SharedTable child : installation.tables().values()) {
             for (Table.ForeignKey reference : child.naming().references()) {
-                var rows = peer.find(child.table(), reference.columns(), replaced.getOrDefault(reference.parent(), List.of()));
+                var rows = peer.find(
+                        child.table(), reference.columns(), replaced.getOrDefault(reference.parent(), List.of()));
                 var inBase = session.findInBases(installation, rows.keySet());
                 rows.forEach((key, row) -> {
-                    List<Value> known = commit.from(key) instanceof RowChange change ? change.before() : inBase.get(key);
-                    if (known == null || !SharedTable.agree(known, row, reference.columns()) || pending.hasBrought(key)) {
+                    List<Value> known =
+                            commit.from(key) instanceof RowChange change ? change.before() : inBase.get(key);
+                    if (known == null
+                            || !SharedTable.agree(known, row, reference.columns())
+                            || pending.hasBrought(key)) {
                         throw Changes.ClashException.ofParent(
                                 new RowChange(child, null, row),
                                 new RowKey(reference.parent(), SharedTable.pick(row, reference.columns())));

@@ -28,8 +28,8 @@ final class Sender {
     /** The peer may have taken the next batches just before a crash. Their edits cannot be made again, since it has gone on from there. */
     private boolean mayHaveForgotten = true;
 
-/** The peer may have lost the end of some parts with its disk, or the database their beginning in a restore. */
-private boolean mayAwaitAPart = true;
+    /** The peer may have lost the end of some parts with its disk, or the database their beginning in a restore. */
+    private boolean mayAwaitAPart = true;
 
     Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter)
             throws IOException {
@@ -53,7 +53,9 @@ private boolean mayAwaitAPart = true;
         if (isInParts || holds.isDue()) {
             holds.retry(writer::sendWhole);
         }
-        if (isInParts || mayAwaitAPart) { writer.endParts(); mayAwaitAPart = false;
+        if (isInParts || mayAwaitAPart) {
+            writer.endParts();
+            mayAwaitAPart = false;
             outbox.setInParts(false);
             outbox.session().commit();
         }

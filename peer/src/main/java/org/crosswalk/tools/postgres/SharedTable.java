@@ -68,10 +68,12 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
         }
 
         /** Of a text. The peer's times are in UTC, whatever the session's zone. */
-        String cast(String text) { return switch (castType) {
-case "timestamp with time zone" -> "(" + text + "::timestamp AT TIME ZONE 'UTC')";
-case "money" -> MONEY.formatted(text);
-default -> text + "::" + castType; };
+        String cast(String text) {
+            return switch (castType) {
+                case "timestamp with time zone" -> "(" + text + "::timestamp AT TIME ZONE 'UTC')";
+                case "money" -> MONEY.formatted(text);
+                default -> text + "::" + castType;
+            };
         }
     }
 

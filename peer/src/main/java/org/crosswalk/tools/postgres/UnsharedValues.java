@@ -39,14 +39,15 @@ final class UnsharedValues {
 
     private final Session session;
     private final RemoteTables remote;
-private final LaterRows laterRows;
+    private final LaterRows laterRows;
 
     /** The unshared columns of each table that has any. */
     private final Map<Long, List<String>> columns = new HashMap<>();
 
     UnsharedValues(Session session, Installation installation, RemoteTables remote) throws SQLException {
         this.session = session;
-        this.remote = remote; laterRows = new LaterRows(session, installation, new PeerRows(remote));
+        this.remote = remote;
+        laterRows = new LaterRows(session, installation, new PeerRows(remote));
         for (SharedTable shared : installation.tables().values()) {
             session.texts(
                             """
@@ -61,9 +62,11 @@ private final LaterRows laterRows;
         }
     }
 
-    LaterRows laterRows() { return laterRows; }
+    LaterRows laterRows() {
+        return laterRows;
+    }
 
-boolean areIn(SharedTable shared) {
+    boolean areIn(SharedTable shared) {
         return columns.containsKey(shared.oid());
     }
 
@@ -73,7 +76,8 @@ boolean areIn(SharedTable shared) {
         for (RowChange change : compared.list()) {
             if (change.staysPut()
                     && columns.containsKey(change.shared().oid())
-                    && (laterRows.has(change.key()) || isOfAnEarlierRow(change, Objects.requireNonNull(change.before())))) {
+                    && (laterRows.has(change.key())
+                            || isOfAnEarlierRow(change, Objects.requireNonNull(change.before())))) {
                 changes.add(change.with(change.before(), null));
                 changes.add(change.with(null, change.after()));
             } else {

@@ -3,8 +3,6 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;

@@ -9,8 +9,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The peer no longer has the steps that would tell which row is which. */
 class AttachedAfterLongStopTest extends WithLikeCampuses {
-    private static final String EDITS = "UPDATE guest SET by_north = 'late'; COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)";
-    private static final String ALL = "SELECT g.name, g.by_north, remark, term FROM guest g LEFT JOIN visit ON guest = number";
+    private static final String EDITS =
+            "UPDATE guest SET by_north = 'late'; COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)";
+    private static final String ALL =
+            "SELECT g.name, g.by_north, remark, term FROM guest g LEFT JOIN visit ON guest = number";
 
     @BeforeEach
     void stopWithAnn() throws Exception {
@@ -30,7 +32,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
 
         assertThat(north(ALL)).isEqualTo("Ann|||");
         assertThat(north("SELECT count(*) FROM crosswalk.orphaned")).isEqualTo(waiting.equals(EDITS) ? "2" : "0");
-        assertThat(north("SELECT cells ->> 'remark' FROM crosswalk.set_aside")).isEqualTo(waiting.startsWith("DELETE") ? "" : "of the first");
+        assertThat(north("SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
+                .isEqualTo(waiting.startsWith("DELETE") ? "" : "of the first");
     }
 
     @Test

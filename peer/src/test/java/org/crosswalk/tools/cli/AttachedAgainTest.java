@@ -12,7 +12,8 @@ class AttachedAgainTest extends WithLikeCampuses {
     @ParameterizedTest
     @ValueSource(ints = {0, MOST_ROWS})
     void aNewRowStaysUnderAKeyThatBothSidesHaveFreed(int others) throws Exception {
-        south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'); INSERT INTO visit (guest, term) VALUES ('S1', 1)");
+        south(
+                "INSERT INTO guest (number, name) VALUES ('S1', 'Ann'); INSERT INTO visit (guest, term) VALUES ('S1', 1)");
         attach("north");
         assertThat(detach().exitCode()).isZero();
         south("DELETE FROM guest");
@@ -58,7 +59,10 @@ class AttachedAgainTest extends WithLikeCampuses {
         assertThat(detach().exitCode()).isZero();
         north("UPDATE student SET id = DEFAULT; UPDATE exam SET id = DEFAULT");
         attach("north");
-        awaitAtBoth("SELECT number, e.name, e.by_south FROM student s JOIN exam e ON student = s.id ORDER BY 1", "S1|Ann|Ann", "S2|Bob|Bob");
+        awaitAtBoth(
+                "SELECT number, e.name, e.by_south FROM student s JOIN exam e ON student = s.id ORDER BY 1",
+                "S1|Ann|Ann",
+                "S2|Bob|Bob");
         assertThat(north("TABLE crosswalk.held; TABLE crosswalk.orphaned")).isEmpty();
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is not a row: what belongs to a row follows it to another key, and never passes to the next row under its old one. */
 class AttachedKeysTest extends WithLikeCampuses {
@@ -249,9 +248,11 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     /** Both leave the same table, so no comparison can tell them apart. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
-        "UPDATE guest SET name = 'Bob'; INSERT INTO guest (number, name) VALUES ('S7', 'Ann')"})
+    @ValueSource(
+            strings = {
+                "UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
+                "UPDATE guest SET name = 'Bob'; INSERT INTO guest (number, name) VALUES ('S7', 'Ann')"
+            })
     void withoutTheLogAKeyThatIsTheOnlyNameSaysWhoARowIs(String statements) throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
         attach("north");
@@ -445,7 +446,8 @@ class AttachedKeysTest extends WithLikeCampuses {
                 WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D')""";
         north("UPDATE visit SET term = 1, name = 'Bob'; UPDATE visit SET term = 2, name = 'Ann'");
         String ofUpdates = north(log);
-        north("DELETE FROM visit; INSERT INTO visit VALUES ('S1', 1, 'Bob'); DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')");
+        north(
+                "DELETE FROM visit; INSERT INTO visit VALUES ('S1', 1, 'Bob'); DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')");
         assertThat(north(log)).hasLineCount(4).isEqualTo(ofUpdates);
     }
 
@@ -636,10 +638,12 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
-        "UPDATE guest SET number = 'S1', name = 'Bob'",
-        "INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)"})
+    @ValueSource(
+            strings = {
+                "INSERT INTO guest (number, name) VALUES ('S1', 'Bob')",
+                "UPDATE guest SET number = 'S1', name = 'Bob'",
+                "INSERT INTO guest (number, name) VALUES ('S1', 'Bob'); COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)"
+            })
     void aReuseOfAKeyInOneWaitingCommitTakesNoChildOfTheFormerRow(String reuse) throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bo')");
         attach("north");

@@ -1,10 +1,10 @@
 package org.crosswalk.tools.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Migrations of north's database while attach is stopped. */
 class AttachedMigrationsTest extends WithLikeCampuses {

@@ -67,7 +67,8 @@ class AttachedOdditiesTest extends WithLikeCampuses {
 
     @Test
     void aColumnThatIsAlwaysGeneratedTakesACorrection() throws Exception {
-        north("ALTER TABLE sitting ALTER seats SET NOT NULL, ALTER seats ADD GENERATED ALWAYS AS IDENTITY; INSERT INTO sitting (id) VALUES (1)");
+        north(
+                "ALTER TABLE sitting ALTER seats SET NOT NULL, ALTER seats ADD GENERATED ALWAYS AS IDENTITY; INSERT INTO sitting (id) VALUES (1)");
         attach("north");
         registry.ok("wait");
         south("UPDATE sitting SET seats = 9");
@@ -78,7 +79,8 @@ class AttachedOdditiesTest extends WithLikeCampuses {
     void aStartDoesNotWaitForAVacuum() throws Exception {
         attach("north");
         stopAttach("north");
-        try (Connection vacuum = postgres.connect("north"); Statement statement = vacuum.createStatement()) {
+        try (Connection vacuum = postgres.connect("north");
+                Statement statement = vacuum.createStatement()) {
             statement.execute("BEGIN; LOCK guest IN SHARE UPDATE EXCLUSIVE MODE");
             attach("north");
             assertThat(said("north")).contains("Attached");
@@ -100,7 +102,8 @@ class AttachedOdditiesTest extends WithLikeCampuses {
     void noArrivalOverwritesARewriteOfItsRow() throws Exception {
         south("INSERT INTO sitting (id, seats) VALUES (1, 5)");
         attach("north");
-        try (Connection migration = postgres.connect("north"); Statement statement = migration.createStatement()) {
+        try (Connection migration = postgres.connect("north");
+                Statement statement = migration.createStatement()) {
             statement.execute("BEGIN; ALTER TABLE sitting ALTER seats TYPE integer USING 10 * seats");
             south("UPDATE sitting SET note = 'moved'");
             statement.execute("COMMIT");
@@ -113,9 +116,17 @@ class AttachedOdditiesTest extends WithLikeCampuses {
         north("""
                 CREATE TABLE mark (term integer PRIMARY KEY, grade integer CHECK (grade > 0)) PARTITION BY LIST (term);
                 CREATE TABLE capped PARTITION OF mark (CHECK (grade < 9)) FOR VALUES IN (1); CREATE TABLE plain PARTITION OF mark DEFAULT""");
-        var said = registry.run("init", "west", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--tables", "mark");
+        var said = registry.run(
+                "init",
+                "west",
+                "--postgres",
+                postgres.url("admin").replaceFirst("postgres$", "north"),
+                "--tables",
+                "mark");
 
         assertThat(said.exitCode()).as(said.err()).isZero();
-        assertThat(said.out() + said.err()).contains("public.capped: it is a partition").doesNotContain("public.plain");
+        assertThat(said.out() + said.err())
+                .contains("public.capped: it is a partition")
+                .doesNotContain("public.plain");
     }
 }

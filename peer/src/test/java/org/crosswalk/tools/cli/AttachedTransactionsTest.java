@@ -1,14 +1,14 @@
 package org.crosswalk.tools.cli;
 
-import static org.crosswalk.host.process.TestNetwork.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.crosswalk.host.client.PeerClient;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.host.process.TestNetwork.await;
 
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.regex.Pattern;
+import org.crosswalk.host.client.PeerClient;
 import org.junit.jupiter.api.Test;
 
 /** One commit is one transaction, both ways, and one that is refused keeps no other back. */
@@ -266,7 +266,8 @@ class AttachedTransactionsTest extends WithLikeCampuses {
         north("INSERT INTO sitting (id) SELECT generate_series(1, %d)".formatted(10 * MOST_ROWS));
 
         await("it shows", () -> {
-            int count = Integer.parseInt(registry.rows("north", "SELECT count(*) FROM sitting").getFirst());
+            int count = Integer.parseInt(
+                    registry.rows("north", "SELECT count(*) FROM sitting").getFirst());
             assertThat(count).isIn(0, 10 * MOST_ROWS);
             return count > 0;
         });

@@ -59,7 +59,8 @@ class AttachedUpgradeTest extends WithLikeCampuses {
         south("UPDATE student SET by_south = name");
         attach("north");
         registry.ok("wait");
-        assertThat(registry.rows("south", "SELECT number, name, by_south FROM student ORDER BY name")).containsExactly(rows);
+        assertThat(registry.rows("south", "SELECT number, name, by_south FROM student ORDER BY name"))
+                .containsExactly(rows);
     }
 
     private void stopAs(int format) throws Exception {

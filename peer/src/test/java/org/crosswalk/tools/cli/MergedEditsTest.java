@@ -1,10 +1,5 @@
 package org.crosswalk.tools.cli;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -74,9 +77,10 @@ class MergedEditsTest extends WithRegistry {
         post("south", part.formatted(1));
         registry.restart("south", scratch.resolve("south"));
         post("south", part.formatted(2));
-assertThatBothShowOnlyAtTheEnd(); }
+        assertThatBothShowOnlyAtTheEnd();
+    }
 
-private void assertThatBothShowOnlyAtTheEnd() throws Exception {
+    private void assertThatBothShowOnlyAtTheEnd() throws Exception {
         TestNetwork.await(
                 "north has both",
                 () -> client("south").status().links().getFirst().backlog() == 0
@@ -96,7 +100,8 @@ private void assertThatBothShowOnlyAtTheEnd() throws Exception {
         post("south", part.formatted(true, 1));
         registry.restart("south", scratch.resolve("south"));
         try (ExecutorService readers = Executors.newCachedThreadPool()) {
-            Future<List<String>> query = readers.submit(() -> registry.rows("south", "SELECT id FROM exam ORDER BY id"));
+            Future<List<String>> query =
+                    readers.submit(() -> registry.rows("south", "SELECT id FROM exam ORDER BY id"));
             Future<String> export = readers.submit(() -> registry.ok("export", "south", "exam"));
             assertThatThrownBy(() -> query.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
             post("south", part.formatted(false, 2));
@@ -131,10 +136,15 @@ private void assertThatBothShowOnlyAtTheEnd() throws Exception {
         TestNetwork.await("north has the part", () -> client("south").status().onOneDisk() == 0);
 
         registry.restart("south", scratch.resolve("empty"));
-        TestNetwork.await(
-                "south has recovered",
-                () -> { try { post("south", "{'id': 'second', 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 2}}]}"); return true; } catch (IOException _) { return false; } });
-assertThatBothShowOnlyAtTheEnd();
+        TestNetwork.await("south has recovered", () -> {
+            try {
+                post("south", "{'id': 'second', 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 2}}]}");
+                return true;
+            } catch (IOException _) {
+                return false;
+            }
+        });
+        assertThatBothShowOnlyAtTheEnd();
     }
 
     @Test
@@ -197,7 +207,25 @@ assertThatBothShowOnlyAtTheEnd();
         registry.commit("north", "INSERT INTO seat VALUES (1, 9, NULL)");
         post("east", "{'more': true, 'edits': [{'op': 'insert', 'table': 'exam', 'row': {'id': 1}}]}");
         post("east", "{'more': false, 'edits': [{'op': 'insert', 'table': 'seat', 'row': {'id': 2, 'number': 9}}]}");
-        TestNetwork.await("north holds the seat", () -> registry.run("held", "north").out().contains("unique"));
+        TestNetwork.await(
+                "north holds the seat",
+                () -> registry.run("held", "north").out().contains("unique"));
         assertThat(exams()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 6", "6, 9"})
+    void soDoesALargeOne(int seen, int winner) throws Exception {
+        registry.commit("east", "INSERT INTO exam VALUES (1, 5, 'A')");
+        registry.commit("east", "UPDATE exam SET grade = 6");
+        String inserts = IntStream.range(2, 5_000)
+                .mapToObj("{'op': 'insert', 'table': 'exam', 'row': {'id': %d}}"::formatted)
+                .collect(Collectors.joining(","));
+
+        post("north", """
+                {'waited_ms': 86400000, 'edits': [{'op': 'expect', 'table': 'exam', 'key': {'id': 1}, 'row': {'grade': %d}, 'or_merge': true},
+                {'op': 'update', 'table': 'exam', 'key': {'id': 1}, 'set': {'grade': 9, 'room': 'B'}}, %s]}""".formatted(seen, inserts));
+
+        assertThat(exams()).hasSize(4_999).startsWith("1," + winner + ",B");
     }
 }
