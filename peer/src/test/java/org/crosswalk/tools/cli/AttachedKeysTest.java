@@ -437,7 +437,7 @@ class AttachedKeysTest extends WithLikeCampuses {
     @Test
     void aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo() throws Exception {
         moveToAnotherPartition("term = 2, name = 'Ann'", "2,");
-        assertThat(registry.run("status").out()).contains("orphaned");
+        assertThat(registry.ok("history", "south", "visit")).contains("appeal");
 
         stopAttach("north");
         north("SELECT pg_create_logical_replication_slot('probe', 'pgoutput')");

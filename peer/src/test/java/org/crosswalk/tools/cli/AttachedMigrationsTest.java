@@ -75,10 +75,10 @@ class AttachedMigrationsTest extends WithLikeCampuses {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            UPDATE guest SET number = 'S2' | VACUUM FULL guest                                    | S2,Ann,,on Ann
-            TRUNCATE all_guests            | INSERT INTO guest (number, name) VALUES ('S2', 'Cy') | S2,Cy,,
+            VACUUM FULL guest                                          | S2,Ann,,on Ann
+            TRUNCATE all_guests; INSERT INTO guest VALUES ('S1', 'Cy') | S2,Cy,,
             """)
-    void theLogTellsAPartitionsRowsApartAlsoIfItHasANewFile(String first, String second, String row) throws Exception {
+    void theLogTellsAPartitionsRowsApartAlsoIfItHasANewFile(String statements, String row) throws Exception {
         north("""
                 ALTER TABLE guest RENAME TO plain; CREATE TABLE guest (LIKE plain INCLUDING ALL) PARTITION BY LIST (number);
                 DROP TABLE plain CASCADE; CREATE TABLE all_guests PARTITION OF guest DEFAULT;
@@ -87,12 +87,11 @@ class AttachedMigrationsTest extends WithLikeCampuses {
         registry.ok("wait");
         stopAttach("north");
         south("UPDATE guest SET by_south = 'on Ann'");
-        north(first);
-        north(second);
-        north("INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        north(statements);
+        north("UPDATE guest SET number = 'S2'");
         attach("north");
         registry.ok("wait");
 
-        assertThat(registry.rows("south", GUESTS)).containsExactly("S1,Bob,,", row);
+        assertThat(registry.rows("south", GUESTS)).containsExactly(row);
     }
 }
