@@ -3,7 +3,6 @@ package org.crosswalk.tools.postgres;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,10 +131,7 @@ final class Changes {
 
     /** Whether a row gives up its key or a UNIQUE value. Were that dated back, others' later references would mean its successor. */
     boolean freesAName() {
-        return byOldKey.values().stream()
-                .anyMatch(change -> !change.staysPut()
-                        || change.shared().table().uniques().stream()
-                                .anyMatch(rule -> !Collections.disjoint(rule, change.changedColumns())));
+        return byOldKey.values().stream().anyMatch(RowChange::freesAName);
     }
 
     /** The keys that pass from one row to another. */

@@ -67,8 +67,16 @@ final class CommitRun {
 
     private Result translateAndPost(SequencedMap<Outbox.Batch, Changes> commits) throws SQLException, IOException {
         List<Changes> translated = new ArrayList<>();
+        Namesakes namesakes = new Namesakes(outbox.session(), outbox.installation(), new PeerRows(remote));
+        Set<RowChange> slips = namesakes.slipsIn(
+                commits.values().stream()
+                        .flatMap(commit -> commit.list().stream())
+                        .toList(),
+                _ -> false);
         for (Changes commit : commits.values()) {
-            if (!(translate(commit) instanceof Changes changes)) {
+            if (!Collections.disjoint(slips, commit.list())
+                    || !(translate(commit) instanceof Changes changes)
+                    || !namesakes.joinedUnseen(changes, feed.pending()).isEmpty()) {
                 break;
             }
             translated.add(changes);

@@ -35,6 +35,7 @@ final class Edits {
     /** The keys under which it has another. */
     private final Set<RowKey> taken = new HashSet<>();
 
+    private final Set<RowKey> joined = new HashSet<>();
     private final ListMultimap<RowKey, Integer> references = ArrayListMultimap.create();
 
     /** They only name the keys that the changes newly refer to. */
@@ -64,6 +65,11 @@ final class Edits {
         // Children change before their parents, while they have the keys that they had.
         changes.sort(installation.parentsFirst().reversed().thenComparing(change -> change.after() == null));
         changes.stream().filter(change -> change.before() != null).forEach(change -> known.add(change.key()));
+    }
+
+    /** Their edits are to reach only what this peer has entered, and not the namesakes that have joined that. */
+    void noteJoined(Set<RowKey> keys) {
+        joined.addAll(keys);
     }
 
     /** The row that this expects has been deleted. */
@@ -232,12 +238,14 @@ final class Edits {
                 change.key().values(),
                 seen,
                 !isFill,
-                SharedTable.cells(
-                        before,
-                        i -> !isFill
-                                && !hasSureKeys
-                                && shared.tellsRowsApart(i, before.get(i))
-                                && !isUnfit(table, i, before)));
+                joined.contains(change.key())
+                        ? null
+                        : SharedTable.cells(
+                                before,
+                                i -> !isFill
+                                        && !hasSureKeys
+                                        && shared.tellsRowsApart(i, before.get(i))
+                                        && !isUnfit(table, i, before)));
     }
 
     /** Such as NaN, which no edit can have. */

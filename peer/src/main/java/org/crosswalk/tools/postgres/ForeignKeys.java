@@ -36,6 +36,10 @@ final class ForeignKeys {
             return columns.stream().map(column -> alias + "." + column).collect(Collectors.joining(", ", "(", ")"));
         }
 
+        boolean isShared() {
+            return shared != null && positions(shared).size() == columns.size();
+        }
+
         /** Those of its columns that the peer has. */
         List<Integer> positions(SharedTable of) {
             return columns.stream()
@@ -64,12 +68,6 @@ final class ForeignKeys {
                     Lists.transform(above.child.columns, column -> child.columns.get(parent.columns.indexOf(column)));
             return new Rule(name, new End(child.shared, child.table, columns), above.parent, isMatchFull, cascades);
         }
-
-        /** Whether an arrival says what becomes of the children. */
-        boolean isShared() {
-            return child.shared() != null
-                    && child.positions(child.shared()).size() == child.columns().size();
-        }
     }
 
     private final Session session;
@@ -86,12 +84,7 @@ final class ForeignKeys {
                     row.getArray(6).getArray()));
             End parent = new End(tables.get(row.getLong(4)), row.getString(5), List.of((String[])
                     row.getArray(7).getArray()));
-            if (parent.shared() != null
-                    && parent.positions(parent.shared()).size()
-                            < parent.columns().size()) {
-                throw new IllegalArgumentException("the foreign key " + row.getString(1) + " refers to a column of "
-                        + parent.table() + " that the peer lacks");
-            }
+
             Rule rule = new Rule(row.getString(1), child, parent, row.getBoolean(8), row.getBoolean(9));
             byParent.put(parent.table(), rule);
             if (child.shared() != null || parent.shared() != null) {
@@ -108,7 +101,9 @@ final class ForeignKeys {
                 && next.before() == null
                 && Objects.equals(next.after(), change.before());
         for (Rule rule : rules) {
-            if (!rule.isShared() && rule.parent().shared() instanceof SharedTable parent) {
+            if (!rule.child().isShared()
+                    && rule.parent().isShared()
+                    && rule.parent().shared() instanceof SharedTable parent) {
                 keepWithTheirParents(
                         rule,
                         Set.of(),
@@ -126,7 +121,12 @@ final class ForeignKeys {
                 check(rule, child.given(child.key()) + " ON " + child.sameKey(), newChildren(rule, child, written));
             }
             SharedTable parent = rule.parent().shared();
-            if (parent != null) {
+            if (parent != null && !rule.parent().isShared()) {
+                // An arrival does not say which values have gone, so all children are checked.
+                if (rule.parent().altering(parent, written).anyMatch(change -> change.before() != null)) {
+                    requireParents(rule, "");
+                }
+            } else if (parent != null) {
                 List<Integer> positions = rule.parent().positions(parent);
                 check(
                         rule,
@@ -209,9 +209,20 @@ final class ForeignKeys {
     private void lockParents(List<RowChange> written) throws SQLException {
         for (Rule rule : rules) {
             SharedTable child = rule.child().shared();
-            if (child != null) {
+            if (child == null) {
+                continue;
+            }
+            List<List<Value>> keys = newChildren(rule, child, written);
+            if (!keys.isEmpty()
+                    && rule.parent().shared() == null
+                    && session.texts(
+                                    "SELECT has_any_column_privilege(?::regclass, 'UPDATE')",
+                                    rule.parent().table())
+                            .contains("f")) {
+                lockAsTheirOwner(rule, child, keys);
+            } else {
                 session.runFor(
-                        newChildren(rule, child, written),
+                        keys,
                         "SELECT FROM %s t JOIN %s ON %s JOIN %s p ON %s = %s FOR KEY SHARE OF p"
                                 .formatted(
                                         child.name(),
@@ -222,6 +233,26 @@ final class ForeignKeys {
                                         rule.child().row("t")));
             }
         }
+    }
+
+    /** Only who may update a row may lock it. PostgreSQL's own check does so as its owner, at any update of a child that this transaction has written. */
+    private void lockAsTheirOwner(Rule rule, SharedTable child, List<List<Value>> keys) throws SQLException {
+        if (!session.texts("""
+                SELECT 1 FROM (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal UNION SELECT ev_class FROM pg_rewrite) t
+                WHERE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ?::oid""", child.oid()).isEmpty()) {
+            throw new SQLException(
+                    "attach needs GRANT UPDATE on a column of %s to lock its rows, since %s has triggers or rules"
+                            .formatted(rule.parent().table(), child.name()),
+                    "42501");
+        }
+        session.runFor(
+                keys,
+                "SET LOCAL session_replication_role = origin; UPDATE %s t SET %2$s = t.%2$s FROM %3$s WHERE %4$s; SET LOCAL session_replication_role = replica"
+                        .formatted(
+                                child.name(),
+                                rule.child().columns().getFirst(),
+                                child.given(child.key()),
+                                child.sameKey()));
     }
 
     private static List<List<Value>> newChildren(Rule rule, SharedTable child, List<RowChange> written) {

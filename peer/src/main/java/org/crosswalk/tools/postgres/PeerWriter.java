@@ -36,6 +36,7 @@ final class PeerWriter {
     private final List<Lane> arrivals;
     private final PastMoves pastMoves;
     private final LaterRows laterRows;
+    private final Namesakes namesakes;
     private boolean isInParts;
 
     /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
@@ -53,6 +54,7 @@ final class PeerWriter {
         this.feed = feed;
         this.arrivals = arrivals;
         pastMoves = new PastMoves(new PeerRows(remote));
+        namesakes = new Namesakes(outbox.session(), outbox.installation(), new PeerRows(remote));
         laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
     }
 
@@ -172,8 +174,10 @@ final class PeerWriter {
 
     Optional<String> send(UUID id, Changes commit, long waitedMs)
             throws SQLException, IOException, InterruptedException {
+        for (RowChange slip : namesakes.slipsIn(commit.list(), key -> commit.from(key) != null)) {
+            throw Changes.ClashException.ofKey(slip.shared(), slip.key());
+        }
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
-
         Answer answer = commitThroughRaces(id, commit.freesAName() ? 0 : waitedMs, true, orphans -> {
             orphans.addAll(crossing.orphans());
             return feed.pending().translate(crossing.onward(), orphans);
@@ -213,6 +217,7 @@ final class PeerWriter {
                         new Respelling(outbox.session())
                                 .atThePeer(
                                         tried, rows.find(Lists.transform(Respelling.inDoubt(tried), RowChange::key))));
+                edits.noteJoined(namesakes.joinedUnseen(followsTheFeed ? changes : Changes.NONE, feed.pending()));
             }
             if (edits.unfitValue().isPresent()) {
                 return new Answer(Outbox.NO_TRANSACTION, edits.unfitValue(), false);

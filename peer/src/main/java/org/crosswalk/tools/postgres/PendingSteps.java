@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +154,13 @@ final class PendingSteps {
             }
             return change;
         });
+    }
+
+    /** Those of the steps that have changed the row which has this key at the peer. */
+    Stream<String> transactionsAt(RowKey key) {
+        return Stream.ofNullable(lives.at(key, HEAD))
+                .flatMap(life -> life.states.keySet().stream())
+                .flatMap(step -> transactions.get(step).stream());
     }
 
     /** Whether the steps have brought a row to this key that PostgreSQL has not sent. */

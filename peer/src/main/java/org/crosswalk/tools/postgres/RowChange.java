@@ -3,6 +3,7 @@ package org.crosswalk.tools.postgres;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -98,6 +99,14 @@ record RowChange(
 
     boolean isMove() {
         return isUpdate() && !staysPut();
+    }
+
+    /** Whether the row gives up its key or a UNIQUE value. */
+    boolean freesAName() {
+        return before != null
+                && (!staysPut()
+                        || shared.table().uniques().stream()
+                                .anyMatch(rule -> !Collections.disjoint(rule, changedColumns())));
     }
 
     /** Whether it gives a placeholder an id. */

@@ -260,4 +260,21 @@ class AttachCommandTest extends WithAttachedPostgres {
             return row.path(1).asInt() >= goal;
         });
     }
+
+    @Test
+    void aParentThatItMayOnlyReadIsLockedWithoutFiringTriggers() throws Exception {
+        sql("""
+                CREATE TABLE locker (id integer PRIMARY KEY); INSERT INTO locker SELECT generate_series(1, 4); GRANT SELECT ON locker TO registrar;
+                ALTER TABLE student ADD FOREIGN KEY (locker) REFERENCES locker""");
+        attach();
+        at("south", "INSERT INTO student VALUES (3, 'Cy', 3, 0, NULL)");
+        awaitRows("SELECT name FROM student JOIN locker l ON l.id = locker WHERE locker = 3 AND l.xmax <> 0", "Cy");
+
+        sql(
+                "CREATE TRIGGER same BEFORE UPDATE ON student FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+        at("south", "INSERT INTO student VALUES (4, 'Di', 4, 0, NULL)");
+        awaitRows("SELECT count(*) FROM crosswalk.held WHERE reason LIKE '%GRANT UPDATE%'", "1");
+        sql("GRANT UPDATE (id) ON locker TO registrar");
+        awaitRows("SELECT name FROM student WHERE locker = 4", "Di");
+    }
 }

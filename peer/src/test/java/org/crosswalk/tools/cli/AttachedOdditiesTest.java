@@ -129,4 +129,17 @@ class AttachedOdditiesTest extends WithLikeCampuses {
                 .contains("public.capped: it is a partition")
                 .doesNotContain("public.plain");
     }
+
+    @Test
+    void aReferenceToAnUnsharedColumnHoldsOnlyTheDeleteOfItsRow() throws Exception {
+        south("INSERT INTO sitting (id) VALUES (1), (2)");
+        attach("north");
+        stopAttach("north");
+        north("""
+                ALTER TABLE sitting ADD card integer UNIQUE; UPDATE sitting SET card = 10 * id;
+                CREATE TABLE loan (card integer REFERENCES sitting (card)); INSERT INTO loan VALUES (10)""");
+        south("DELETE FROM sitting WHERE id = 2");
+        assertHeldAlone("DELETE FROM sitting", "loan needs 10");
+        assertThat(north("SELECT id FROM sitting")).isEqualTo("1");
+    }
 }
