@@ -4,7 +4,9 @@
 
 **Cause.** The log does not say which of its stamps were drawn before an edition was taken.
 
-**Fix.** Each neighbour's hello names the last edition with which it has met the peer. Later ones start after the whole log (`MissedEditions`).
-A neighbour that has lost its disk too, or is not heard, is taken to have had the editions whose mappings concern it. If that is the new target, or the recovery is begun a second time, nobody knows that, and the stamps decide.
+**Fix.** Each neighbour's hello names the last edition with which it has met the peer outside a recovery. Later ones start after the whole log (`MissedEditions`).
+A neighbour that has lost its disk too, or is not heard, is taken to have had the editions whose mappings concern it.
 
-**Test.** `AddedByAnEditionTest.norIfItLosesItsDiskBeforeItHasTheEdition` and `norIfANeighbourLosesItsDiskToo`. `norIfItsRecoveryIsInterrupted` is expected to fail.
+**Still open.** If that is the new target, nobody knows whether the mapping has run, and the stamps decide. To start it late all the same could lose the corrections that the target has made.
+
+**Test.** In `AddedByAnEditionTest`, `norIfItLosesItsDiskBeforeItHasTheEdition`, `norIfANeighbourLosesItsDiskToo` and `norIfItsRecoveryIsInterrupted`. `norIfTheTargetLosesItsDiskToo` is expected to fail.

@@ -265,8 +265,6 @@ final class Semester implements Observer {
         require(!isCareful || hasHeld || refused.isEmpty(), "an edit within the rights is accepted", refused);
         // What is held is passed on, and a laptop may show a row that it has been told is gone.
         hasHeld |= holds("north") || laptops.stream().map(Holder::name).anyMatch(this::holds);
-        // A correction of a row that has left is passed on too, and north never shows it.
-        Typist.wordsIn(faculty.sheets("north")).forEach(word -> selected.put("north", word));
         for (Holder laptop : laptops) {
             if (away.isEmpty()) {
                 committed.get(laptop).stream()
@@ -276,8 +274,7 @@ final class Semester implements Observer {
             laptop.readable(faculty.sheets("north"))
                     .flatMap(Typist::wordsIn)
                     .forEach(word -> selected.put(laptop.name(), word));
-            Set<String> leaked = Sets.difference(
-                    Sets.intersection(sent.get(laptop.name()), selected.get("north")), selected.get(laptop.name()));
+            Set<String> leaked = Sets.difference(sent.get(laptop.name()), selected.get(laptop.name()));
             require(
                     !isOrderly || hasHeld || leaked.isEmpty(),
                     "a laptop is sent only what is selected",

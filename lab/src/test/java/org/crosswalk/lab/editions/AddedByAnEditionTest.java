@@ -113,7 +113,6 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail("the target has met it with the edition, and does not say that this was during a recovery")
     void norIfItsRecoveryIsInterrupted() {
         Story story = new Story(NORTH_SOUTH);
         story.host("north").skewClock(HOUR_MS);
@@ -121,6 +120,21 @@ class AddedByAnEditionTest {
         story.host("north").wipe();
         story.apply(NORTH_SOUTH, NORTH_WEST).host("north").kill();
         story.start("north").online("south");
+
+        assertThat(story.heardBy("west").indexOf("PAST")).isNegative();
+    }
+
+    @Test
+    @ExpectedToFail("only the target could say that the new mapping has not run yet")
+    void norIfTheTargetLosesItsDiskToo() {
+        String westSouth = copy("west", "south");
+        Story story = new Story(NORTH_SOUTH, westSouth);
+        story.host("north").skewClock(HOUR_MS);
+        story.put("north", "exam", "e1", "PAST").grade("north", "e1", "NOW");
+        story.host("north").wipe();
+        story.host("west").wipe();
+
+        story.apply(NORTH_SOUTH, westSouth, NORTH_WEST);
 
         assertThat(story.heardBy("west").indexOf("PAST")).isNegative();
     }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
+import java.util.Map;
+import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Explanation;
+import org.crosswalk.model.api.Loss;
+import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Receipt;
 import org.crosswalk.model.api.TransactionId;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,14 +24,30 @@ class ExplanationsTest {
         Story story = new Story(copy("north", "south"), copy("north", "laptop"), copy("north", "west", "g = 'B'"))
                 .offline("north")
                 .put("north", "exam", "e1", "A");
-        TransactionId id = TransactionId.parse(
-                        grades(story, "north", "e1").getFirst().transaction())
-                .orElseThrow();
 
-        var search = story.host("north").engine().receipt(id, List.of(id));
-        while (search.advance()) {}
+        assertThat(receipt(
+                                story,
+                                "north",
+                                grades(story, "north", "e1").getFirst().transaction())
+                        .recipients())
+                .containsOnlyKeys("south", "laptop");
+    }
 
-        assertThat(search.result().map(Receipt::recipients).orElseThrow()).containsOnlyKeys("south", "laptop");
+    @Test
+    void aReceiptSaysThatANullHasLostToACorrection() {
+        Story story = new Story(copy("north", "south"), copy("north", "west"))
+                .put("north", "exam", "e1", "B")
+                .grade("south", "e1", "A");
+        Edit clearing = new Edit.Update(exams(story, "north"), List.of(new Value.Text("e1")), Map.of(1, Value.NULL));
+
+        String cleared = ((Outcome.Committed) story.cluster().commit("north", null, List.of(clearing))).transaction();
+
+        assertThat(story.settle().exams("south")).isEqualTo("e1 A");
+        assertThat(receipt(story, "south", cleared).loss())
+                .extracting(Loss::message)
+                .asString()
+                .contains("grade = NULL of " + cleared, "south:");
+        assertThat(receipt(story, "west", cleared).loss()).isNull();
     }
 
     @Test
@@ -49,10 +70,21 @@ class ExplanationsTest {
         assertThat(grades(story, "laptop", "e2").getFirst().route()).startsWith("north_east");
     }
 
+    private static Receipt receipt(Story story, String peer, String transaction) {
+        TransactionId id = TransactionId.parse(transaction).orElseThrow();
+        var search = story.host(peer).engine().receipt(id, List.of(id));
+        while (search.advance()) {}
+        return search.result().orElseThrow();
+    }
+
+    private static Table exams(Story story, String peer) {
+        return requireNonNull(story.network().peer(peer).tables().get("exam"));
+    }
+
     private static List<Explanation.Source> grades(Story story, String peer, String exam) {
         return story.host(peer)
                 .engine()
-                .why(requireNonNull(story.network().peer(peer).tables().get("exam")), List.of(new Value.Text(exam)))
+                .why(exams(story, peer), List.of(new Value.Text(exam)))
                 .cells()
                 .getFirst()
                 .sources();

@@ -174,8 +174,11 @@ final class Greetings {
         if (link.isOutdated || !edition.equals(link.edition)) {
             return false;
         }
-        link.isChanged |= hello.ownEdition().isAfter(link.heardOwnEdition);
-        link.heardOwnEdition = hello.ownEdition();
+        // A recovery may be begun again, and must then still learn which editions its log has not seen.
+        if (hello.deferred() != Hello.RECOVERING) {
+            link.isChanged |= hello.ownEdition().isAfter(link.heardOwnEdition);
+            link.heardOwnEdition = hello.ownEdition();
+        }
         return true;
     }
 

@@ -122,6 +122,10 @@ final class Claimant {
 
     private void sendValues(Address to) {
         boolean isLate = derivation.ghost() != null && !isReturn();
+        // The row is outside its rights now, and no correction has its way home through a peer with one neighbour.
+        if (isLate && speaker.plan.unmetRights.isLimited(target.peer)) {
+            return;
+        }
         Map<Address, Cell[]> said = new News(derivation, translation, destination).all(to);
         for (Map.Entry<Address, Cell[]> each : said.entrySet()) {
             Address address = each.getKey();

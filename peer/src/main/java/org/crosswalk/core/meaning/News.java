@@ -114,9 +114,6 @@ final class News {
         Map<Address, Cell> standing =
                 isReturn || results.size() > 1 || results.getFirst().isEcho() ? standing(formula, to) : Map.of();
         for (Translation.Result result : results) {
-            if (isNoLongerSelected(result.cell())) {
-                continue;
-            }
             Cell cell = asSent(result, formula);
             if (isReturn && cell.kind() == Cell.Kind.NULL && !result.isEcho()) {
                 speaker.observer.empties(target, result.cause());
@@ -153,15 +150,6 @@ final class News {
                 say(other, formula, new ArrayList<>(List.of(cell)));
             }
         });
-    }
-
-    /** What a row hears after it was deleted here is outside a limited laptop's rights, and has no way home through that. */
-    private boolean isNoLongerSelected(Cell cell) {
-        return !isReturn
-                && ghost != null
-                && ghost.isDeleted
-                && cell.age().isAfter(ghost.left)
-                && speaker.plan.unmetRights.isLimited(target.peer);
     }
 
     /** The parts of the key that differ from its home's. They all belong to the latest correction of it. */

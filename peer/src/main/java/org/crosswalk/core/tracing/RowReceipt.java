@@ -189,6 +189,7 @@ final class RowReceipt {
         return Stream.of(
                         contests.stream().filter(loss -> loss.isLossOf(name)),
                         overridden(row),
+                        beatenNulls(),
                         ofCorrections,
                         contests.stream().filter(loss -> loss.isDisplacedBy(name)))
                 .flatMap(Function.identity())
@@ -229,6 +230,28 @@ final class RowReceipt {
                         .filter(source -> source.fate().state() == Explanation.State.OVERRIDDEN
                                 && !String.valueOf(source.fate().by()).startsWith(source.origin() + ":"))
                         .map(source -> new Loss(rel.table, key, cell.column(), source, null, false)));
+    }
+
+    /** An update has cleared a cell, and an earlier value of another origin goes on showing there. */
+    private Stream<Loss> beatenNulls() {
+        return Stream.ofNullable(shown)
+                .flatMap(row -> entries.stream()
+                        .filter(entry -> entry.column != Authorship.ROW
+                                && entry.cell.kind() == Cell.Kind.NULL
+                                && !entry.cell.isInsert()
+                                && row.cells().get(entry.column).stream()
+                                        .anyMatch(cell -> cell.age().equals(txn)))
+                        .filter(entry -> row.winner(entry.column) instanceof Cell winner
+                                && winner.kind() == Cell.Kind.ENTERED
+                                && winner.age().isBefore(txn)
+                                && winner.author().origin() != txn.origin())
+                        .map(entry -> {
+                            String by =
+                                    traced.plan().name(row.winner(entry.column).author());
+                            return loss(
+                                    entry,
+                                    new Fate(Explanation.State.LOST, by, "the value of " + by + " beats a NULL"));
+                        }));
     }
 
     /** A correction whose row was deleted here, or that has left its cell with nothing later in its place. */
