@@ -85,6 +85,14 @@ final class Semester implements Observer {
 
     /** Returns how many transactions of people and laptops were committed, or throws {@link Broken}. */
     int play() {
+        try {
+            return playSteps();
+        } catch (AssertionError e) {
+            throw new Broken("the simulator's own checks", transcript + "BUT " + e.getMessage());
+        }
+    }
+
+    private int playSteps() {
         for (int step = 0; step < STEPS_BEFORE_THE_LAPTOPS; step++) {
             edit(typist.any(List.of(Holder.OFFICE, Holder.NORTH)));
         }

@@ -218,6 +218,26 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
+    void norByMovingAnothersValueIntoAThirdRow() {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replaceAll("mapping north_.*", ""),
+                1,
+                true,
+                Map.of(),
+                "write exam(id, student, grade) where grade < 'F'",
+                "read exam");
+        net.edit("pad", "put exam 3 ada NULL A");
+        net.edit("south", "put student ada Law Ada", "put exam 4 ada L4 A");
+        net.edit("north", "set exam 3 course L3");
+        net.edit("pad", "delete exam 4");
+
+        net.edit("pad", "set exam 3 id 4");
+
+        assertThat(net.refused()).hasSize(1);
+        assertThat(net.rows("north", "exam")).endsWith("4 ada L4 A");
+    }
+
+    @Test
     void theNextRowUnderItsKeyIsWithinTheRightsAgain() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
         net.edit("pad", "put exam 3 ada L1", "put exam 4 ada L1");

@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SemesterTest {
     static LongStream seeds() {
         return LongStream.concat(
-                LongStream.range(0, 12), LongStream.of(5_489, 20_653, 20_397, 30_129, 30_327, 40_280, 40_530, 41_083));
+                LongStream.range(0, 12),
+                LongStream.of(5_489, 20_653, 20_397, 30_129, 30_327, 40_280, 40_530, 41_083, 42_104, 42_154, 42_581));
     }
 
     @ParameterizedTest

@@ -207,11 +207,27 @@ final class LaptopRights {
                     && allowsResult(rel, rival.values(), cells, past)
                     && (!change.body.exists() || allowsResult(rel, newRow(change, key), cells, past));
         } else if (isNamed) {
-            return wasEver(then -> namedBy(change, then), past, row -> allowsEdit(row, cells, past));
+            List<Value> known = keySinceContact(change, key, past);
+            return wasEver(
+                    then -> versionsOf(change.body.birth(), rel, known, then),
+                    past,
+                    row -> allowsEdit(row, cells, past));
         } else if (!past.rows(rel, rel.table.key(), key).isEmpty()) {
             return wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> allowsEdit(row, cells, past));
         }
         return allowsResult(rel, newRow(change, key), cells, past);
+    }
+
+    /** An update under a key that its row had left before the two were last level reaches it under its present one. */
+    private List<Value> keySinceContact(Change change, List<Value> key, Past past) {
+        return plan.self == laptop
+                        || (change.kind == State.START && change.body.exists())
+                        || findsItsRow(change, past.sinceContact())
+                ? key
+                : past.last().heirs(change.rel, key, change.body.birth()).stream()
+                        .map(heir -> heir.at(change.rel.key))
+                        .findFirst()
+                        .orElse(key);
     }
 
     /** What mappings have said of a row since it was deleted at the campus counts in the next one under its key. */

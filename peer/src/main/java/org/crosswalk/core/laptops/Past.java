@@ -130,11 +130,13 @@ final class Past {
         return answers(tables -> find(tables, rel, columns, values));
     }
 
-    /** The rows and ghosts under a change's key, and under each that a row of its birth has had. */
+    /** The rows and ghosts under a change's key, and under each that a row of its birth has had, unless it meets another row. */
     List<Image> lastUnderEachKey(Change change) {
         Rel rel = change.rel;
         Tables last = last();
-        return Stream.concat(Stream.of(plan.open(change.row)), formerKeys(change).stream())
+        boolean meetsAnother = last.row(rel, plan.open(change.row)) instanceof Image there
+                && there.parts().stream().noneMatch(part -> part.life().births().has(change.body.birth()));
+        return Stream.concat(Stream.of(plan.open(change.row)), meetsAnother ? Stream.of() : formerKeys(change).stream())
                 .flatMap(key -> Stream.concat(
                         Stream.ofNullable(last.row(rel, key)),
                         last.ghosts(rel, key).stream().map(ghost -> last.ghost(rel, ghost))))
