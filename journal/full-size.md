@@ -41,3 +41,32 @@ Not tried: a copy that is never synced while it runs, and so is made anew after 
 | 8febed00 | 2.8 to 3.6 s | 19, 17, 19 | 0, 143, 11 | 14.7% |
 
 The output that was kept does not say what the other complaints were.
+
+## At 50 million rows, with the copy that is never synced
+
+Two earlier single runs, at 5,000 edits a second:
+
+| | 2 million rows, 35 s, 4832e05b | 50 million rows, 10 minutes, fcadc80c |
+|---|---|---|
+| void for | one delete that overtook its student's enrolment | a campus that [fell behind for good](third-jobs-that-pile-up.md) |
+| shown | p99 1.72 s | p50 0.67 s, p90 3.5 s |
+| ms a derived row | 1.24 | 1.46 |
+
+Then, alternately on 32 quiet cores: one load for each build, with seed 9303, and three times `--steps up,run,down --rate 5000 --seconds 120 --patience 60`. The rows were not checked. All six runs are void.
+
+| | add9c172 | 57ca0f9c |
+|---|---|---|
+| queries that failed, of 36,000 | 0, 0, 0 | 0, 0, 0 |
+| acknowledged, p99 | 5.8, 30.3, 26.3 s | 6.9, 12.4, 13.6 s |
+| shown from when due, p50 | 10.2, 16.8, 12.6 s | 2.2, 1.9, 2.5 s |
+| the slowest | not within the patience, each time | 44, 54, 33 s |
+| ms a derived row | 1.85, 1.86, 1.86 | 1.62, 1.58, 1.62 |
+
+So no query failed, though two minutes are shorter than the runs in which they did. The edits are late in two ways, and neither is traced:
+
+- The p99 until acknowledged peaks 30 to 40 s after the start, and then falls. Code and caches are cold then, and the cores are 90% busy even later.
+- In two runs of three the slowest edits took more than twice as long as any acknowledgement, and the p99 rose again at about second 60.
+
+A row costs a third more than with few rows, which leaves these cores no room.
+
+A run of ten minutes on another machine says nothing: its host kept 40% of the cores. It carried 4,000 edits a second with a p99 of a minute, and was broken off after 190 s.
