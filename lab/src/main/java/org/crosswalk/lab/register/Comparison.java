@@ -93,8 +93,7 @@ final class Comparison {
         Register shown = model.shownAt(peer);
         return act.verb() == Act.Verb.ID
                 && desk.id(act.row()).isReal()
-                && !Stream.concat(Stream.of(shown.row(act.row())), shown.childrenOf(act.row()))
-                        .allMatch(row -> row.author().equals(peer));
+                && !shown.row(act.row()).author().equals(peer);
     }
 
     private Optional<Difference> undo(String peer) {

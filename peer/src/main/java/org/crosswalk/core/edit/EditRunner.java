@@ -324,6 +324,10 @@ public final class EditRunner {
                 draft.cascaded.clear(column);
                 draft.chosen.set(column, draft.chosen.get(column) || cascaded.length == 0);
                 draft.spelled[column] = value;
+                draft.parents
+                        .keySet()
+                        .removeIf(reference ->
+                                cascaded.length == 0 && reference.columns().contains(column));
             }
         });
         Arrays.stream(cascaded).forEach(draft.cascaded::set);

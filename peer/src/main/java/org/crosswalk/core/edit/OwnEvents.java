@@ -2,11 +2,9 @@ package org.crosswalk.core.edit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
@@ -42,7 +40,7 @@ final class OwnEvents {
     private final Tables all;
     private final Deletion deletion;
     private final TakeOvers takeOvers;
-    private final Set<Rel> losingRows = new HashSet<>(0);
+    private boolean onlyInserts;
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
@@ -70,9 +68,7 @@ final class OwnEvents {
         takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
-        drafts.stream()
-                .filter(draft -> draft.isDeleted && draft.rel.isParent)
-                .forEach(draft -> losingRows.add(draft.rel));
+        onlyInserts = drafts.stream().noneMatch(draft -> draft.base != null && draft.isNamed);
         for (Draft draft : drafts) {
             log(draft, mergers.of(draft));
         }
@@ -282,7 +278,7 @@ final class OwnEvents {
         Cell exists = cell(
                 former != null && !former.identity().equals(Rel.entryOfBirth(birth))
                         ? former.identity()
-                        : losingRows.contains(rel) ? Claim.EXISTS_BESIDE_A_DELETE : Claim.EXISTS,
+                        : onlyInserts ? Claim.EXISTS : Claim.EXISTS_BESIDE_EDITS,
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),

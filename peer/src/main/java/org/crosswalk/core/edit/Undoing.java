@@ -123,10 +123,11 @@ public final class Undoing {
                 }
             }
         }
+        boolean freesNames = taken.stream().anyMatch(change -> change.kind == State.START && change.rel.isParent);
         Set<Integer> edits = new HashSet<>();
         taken.stream()
                 .filter(change -> !followingColumns(change).isEmpty() && edits.add(change.edit))
-                .forEach(change -> followBack(change, stamp, changes));
+                .forEach(change -> followBack(change, stamp, changes, freesNames));
         Multimaps.index(taken, change -> change.edit)
                 .asMap()
                 .values()
@@ -164,14 +165,14 @@ public final class Undoing {
     }
 
     /** The source of a row that has followed its parent may give it under the new key by now, until it hears of the undo. */
-    private void followBack(Change change, Tau stamp, Set<Change> changes) {
+    private void followBack(Change change, Tau stamp, Set<Change> changes, boolean keepsPins) {
         if (!(item(change).stateAt(target.previous()).live(change.rel) instanceof Life life)) {
             return;
         }
         Image before = shown.ghost(change.rel, new Image.Piece(change.row, life));
         Map<Integer, Value> left = Maps.toMap(
                 followingColumns(change),
-                column -> isPinned(change, column, before)
+                column -> keepsPins && isPinned(change, column, before)
                         ? requireNonNull(change.body.cell(column)).value()
                         : before.cells().get(column).stream()
                                 .filter(cell -> cell.age().isBefore(target))
@@ -322,7 +323,13 @@ public final class Undoing {
     private void requireNotAccepted(Change change) {
         Life life = change.body.is(Claim.STAYS_HERE)
                 ? null
-                : item(change).stateAt(target.previous()).live(change.rel);
+                : item(change).stateAt(target.previous()).lives(change.rel).stream()
+                        .filter(named -> named.births().has(change.body.birth())
+                                && (named.isLive()
+                                        || new Tables(plan, rows.present().before(target))
+                                                .goesOnElsewhere(change.rel, named)))
+                        .findFirst()
+                        .orElse(item(change).stateAt(target.previous()).live(change.rel));
         if (life == null) {
             return;
         }

@@ -168,7 +168,9 @@ final class Destination {
     /** A cascade must still get past a relay with ids, since the row's author may refer by names. */
     private boolean choosesAnew(Cell cell, Target.Formula reference) {
         return !cell.isInsert()
-                && (cell.verb() != Cell.Verb.CASCADE || witness.claim().birth().origin() != target.peer)
+                && (cell.verb() != Cell.Verb.CASCADE
+                        || (witness.claim().birth().origin() != target.peer
+                                && cell.author().origin() != target.peer))
                 && !cell.route().visited(reference.place(), false);
     }
 

@@ -318,6 +318,11 @@ public final class Tables {
         return new Orphans(this).under(rel, key);
     }
 
+    /** Whether a ghost's row is there under another key. */
+    public boolean goesOnElsewhere(Rel rel, Life ghost) {
+        return new Orphans(this).goesOnElsewhere(rel, ghost);
+    }
+
     /** The live rows that a row of this birth has moved to from this key. */
     public List<Image> heirs(Rel rel, List<Value> former, Tau birth) {
         return world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
