@@ -351,8 +351,9 @@ final class OwnEvents {
             return null;
         }
         Value value = old.equals(base.winner(column)) ? draft.spelled[column] : old.value();
-        Cell repeated =
-                cell(value, Cell.Verb.INSERT, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
+        // Other peers' children have followed a new number only for as long as that is an update.
+        Cell.Verb verb = isOwn && !old.isInsert() && rel.isName(column) ? Cell.Verb.UPDATE : Cell.Verb.INSERT;
+        Cell repeated = cell(value, verb, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
         return Seen.asBefore(isSameRow ? repeated.asOldAs(old) : repeated, old).takenAlong();
     }
 
