@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
@@ -97,7 +96,7 @@ final class News {
         if (key.isInsert()) {
             return null;
         } else if (followsAnOwnRename(key, formula)) {
-            return key.asCorrection().by(result.cause().route().plus(formula.place()), key.taint());
+            return byRouteOfTheName(result, formula);
         }
         return destination.isCorrectedInTheRow(formula.column()) && !destination.isOnlyRenamed(formula)
                 ? key.asCorrection()
@@ -184,8 +183,16 @@ final class News {
 
     private Cell correctedKey(int column) {
         Translation.Result key = translation.identity(column);
-        return Objects.requireNonNullElse(
-                asCorrectedKey(key, target.formulas[column]), key.cell().asCorrection());
+        Target.Formula formula = target.formulas[column];
+        return key.cause().route().size() == 1 && formula.owners().getFirst().atom() != target.anchor
+                ? byRouteOfTheName(key, formula)
+                : key.cell().asCorrection();
+    }
+
+    private static Cell byRouteOfTheName(Translation.Result key, Target.Formula formula) {
+        return key.cell()
+                .asCorrection()
+                .by(key.cause().route().plus(formula.place()), key.cell().taint());
     }
 
     /** A copy knows that a correction has given it its key, since that may get home only by way of it. */

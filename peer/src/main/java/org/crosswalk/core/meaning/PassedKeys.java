@@ -36,34 +36,32 @@ public record PassedKeys(Tables shown, World whole, BiFunction<Access, List<Valu
 
     /** Whether a child would now belong to a later holder of its parent's number. Two that are one by their key each have their own parent. */
     public boolean hasChangedHands(Image child, Table.ForeignKey reference) {
-        return hasChangedHands(child, child.support(), reference)
+        return hasChangedHands(child, child.witnesses().getFirst(), reference)
                 || strayInsert(child, reference).isSome();
     }
 
     /** Of a child that several have entered: the latest insert that was for another parent, if some other was not. Else 0. */
     public Tau strayInsert(Image child, Table.ForeignKey reference) {
-        List<Claim> inserts =
-                child.witnesses().stream().map(Image.Witness::claim).toList();
+        List<Image.Witness> inserts = child.witnesses();
         if (inserts.stream()
-                .allMatch(insert -> insert.root().equals(child.support().root()))) {
+                .allMatch(insert -> insert.claim().root().equals(child.support().root()))) {
             return Tau.NONE;
         }
-        List<Claim> strays = inserts.stream()
+        List<Tau> strays = inserts.stream()
                 .filter(insert -> hasChangedHands(child, insert, reference))
+                .map(insert -> insert.claim().root())
                 .toList();
-        return strays.size() == inserts.size()
-                ? Tau.NONE
-                : strays.stream().map(Claim::root).reduce(Tau.NONE, Tau::max);
+        return strays.size() == inserts.size() ? Tau.NONE : strays.stream().reduce(Tau.NONE, Tau::max);
     }
 
-    private boolean hasChangedHands(Image child, Claim insert, Table.ForeignKey reference) {
+    private boolean hasChangedHands(Image child, Image.Witness insert, Table.ForeignKey reference) {
         Access access = shown.plan.rel(reference.parent()).access(reference.parentColumns());
         List<Cell> cells = cells(child, reference, access);
         Tau confirmed = reference.columns().stream()
                 .map(column -> CorrectedKey.lastEdit(child, column))
                 .reduce(Tau.NONE, Tau::max);
         Stamps meant = confirmed.isNone() && cells.stream().allMatch(Cell::isInsert)
-                ? insert.support().seen()
+                ? insert.claim().support().seen()
                 : Stamps.NONE;
         if (!(parent(shown, access, cells) instanceof Image holder)
                 || holder.parts().stream().anyMatch(part -> meant.any(part.life().births::has))) {
@@ -71,7 +69,20 @@ public record PassedKeys(Tables shown, World whole, BiFunction<Access, List<Valu
         }
         Tau written = Tau.max(confirmed, since(child, cells));
         Tau taken = taken(holder, access);
-        Image former = meant.size() > 0 && ghost(meant, access, cells) instanceof Image noted
+        Image former = meant.size() > 0
+                        && ghost(
+                                        meant,
+                                        access,
+                                        cells(
+                                                child.parts().size() == 1
+                                                        ? child
+                                                        : Merge.of(
+                                                                child.rel(),
+                                                                insert.part().key(),
+                                                                insert.part().life()),
+                                                reference,
+                                                access))
+                                instanceof Image noted
                 ? noted
                 : taken.isAfter(written) ? parent(after(written), access, cells) : null;
         Tables then = after(taken);
