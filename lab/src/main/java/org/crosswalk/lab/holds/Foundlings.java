@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
@@ -76,9 +77,17 @@ record Foundlings(Reading reading) {
         }
         return areEntered(meant, parent)
                 && !left.isHidden()
+                && !isReplacedAtOnce(left, newcomer)
                 && find(meant, reading.whole().before(left.left()))
                         .filter(last -> differ(last, newcomer))
                         .isPresent();
+    }
+
+    /** By a duplicate, or by a transaction that keeps its children. */
+    private static boolean isReplacedAtOnce(Life left, Image next) {
+        return left.left().equals(next.life().since())
+                && (next.support().is(Claim.MOVED)
+                        || !next.support().support().value().equals(Claim.NEWCOMER));
     }
 
     private static boolean differ(Image one, Image other) {
@@ -87,6 +96,8 @@ record Foundlings(Reading reading) {
                 .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
                 .anyMatch(column -> one.winner(column).kind() == Cell.Kind.ENTERED
                         && other.winner(column).kind() == Cell.Kind.ENTERED
+                        && one.cells().get(column).stream()
+                                .noneMatch(had -> had.value().equals(other.values()[column]))
                         && !one.values()[column].equals(other.values()[column]));
     }
 

@@ -63,6 +63,8 @@ final class Draft {
     boolean isEnteredAnew;
     /** The references that are spelled by a name which the transaction gives to another row. They get their parents' ids instead. */
     final BitSet pinned = new BitSet();
+    /** The reference whose parent has been deleted, with no action on this row. */
+    int @Nullable [] bereft;
     /** It is an own row that does not show. */
     boolean isHeld;
 
@@ -153,6 +155,11 @@ final class Draft {
                     .filter(column -> rel.isReference[column] && chosen.get(column))
                     .forEach(pinned::set);
         }
+    }
+
+    /** Whether it is left for a row that replaces its parent. */
+    boolean outlivesItsParent() {
+        return bereft != null && !isDeleted && !hasTyped(bereft);
     }
 
     boolean hasTypedAValue() {

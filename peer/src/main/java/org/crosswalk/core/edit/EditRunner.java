@@ -435,9 +435,8 @@ public final class EditRunner {
                 child.respelled.set(columns[0], isSameChoice);
                 child.parents.compute(declared, (_, _) -> action == Table.Action.CASCADE ? parent : null);
             }
-        } else if (parent.isDeleted && child.base != null && child.base.own() == null && !child.hasTyped(columns)) {
-            // The transaction is refused unless it replaces the parent, and so gives this child to the new one.
-            Arrays.stream(columns).forEach(child.pinned::set);
+        } else if (parent.isDeleted && child.base != null) {
+            child.bereft = columns;
         }
     }
 }

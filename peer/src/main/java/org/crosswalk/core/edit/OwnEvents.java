@@ -40,7 +40,7 @@ final class OwnEvents {
     private final Tables all;
     private final Deletion deletion;
     private final TakeOvers takeOvers;
-    private boolean onlyInserts;
+    private boolean entersNewcomers;
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
@@ -68,7 +68,8 @@ final class OwnEvents {
         takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
-        onlyInserts = drafts.stream().noneMatch(draft -> draft.base != null && draft.isNamed);
+        entersNewcomers = drafts.stream().anyMatch(draft -> draft.base != null && draft.isNamed)
+                && drafts.stream().noneMatch(Draft::outlivesItsParent);
         for (Draft draft : drafts) {
             log(draft, mergers.of(draft));
         }
@@ -259,10 +260,25 @@ final class OwnEvents {
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
+                boolean isRenamed = rel.isParent
+                        && rel.isName(c)
+                        && draft.isMoved()
+                        && draft.base != null
+                        && draft.base.own() != null
+                        && !draft.values[c].equals(draft.base.values()[c]);
                 saw = draft.base == null || draft.outdated(c) != null
                         ? saw
                         : Tau.max(saw, saw(draft.base.cells().get(c)));
-                cells[c] = typedOver(cell(draft.spelled[c], Cell.Verb.INSERT, stamp, rel.place(c), saw), draft, met, c);
+                cells[c] = typedOver(
+                        cell(
+                                draft.spelled[c],
+                                isRenamed ? Cell.Verb.UPDATE : Cell.Verb.INSERT,
+                                stamp,
+                                rel.place(c),
+                                saw),
+                        draft,
+                        met,
+                        c);
             } else if (rel.keyPlace[c] < 0 && draft.base != null && draft.isMoved()) {
                 cells[c] = takenAlong(draft, draft.base, c, saw);
             } else if (draft.base != null && draft.base.own() != null && rel.inherits.get(c) && rel.keyPlace[c] >= 0) {
@@ -278,7 +294,7 @@ final class OwnEvents {
         Cell exists = cell(
                 former != null && !former.identity().equals(Rel.entryOfBirth(birth))
                         ? former.identity()
-                        : onlyInserts ? Claim.EXISTS : Claim.EXISTS_BESIDE_EDITS,
+                        : entersNewcomers ? Claim.NEWCOMER : new Value.Bool(true),
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),

@@ -65,8 +65,8 @@ public record Claim(
     /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
     public static final int STILL_SEEN = 2048;
 
-    /** The values of an inserted row's support. It has the second if its transaction also updates or deletes, unless that is of format 13 or earlier. */
-    public static final Value EXISTS = new Value.Bool(true), EXISTS_BESIDE_EDITS = new Value.Bool(false);
+    /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
+    public static final Value NEWCOMER = new Value.Bool(false);
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 

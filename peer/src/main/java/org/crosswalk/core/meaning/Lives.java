@@ -246,7 +246,9 @@ final class Lives {
                                 !life.births.has(old.birth) && cell.age().isAtMost(erasedUntil(old.birth, Erasure.ROW)))
                         .flatMap(old -> old.statements.stream())
                         .anyMatch(said -> said.claim().cell(column) instanceof Cell hidden
-                                && hidden.age().equals(cell.age()));
+                                && hidden.age().equals(cell.age())
+                                && (life.birth.isAfter(cell.age())
+                                        || hidden.value().equals(cell.value())));
     }
 
     private static Stamps plus(Stamps times, Tau more) {

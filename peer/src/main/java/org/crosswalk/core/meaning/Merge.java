@@ -174,8 +174,9 @@ final class Merge {
     private static boolean isCleared(int column, Tau typed, List<Image.Piece> parts) {
         return parts.size() > 1
                 && parts.stream()
-                        .filter(part -> !hasOutlasted(part.life(), column, typed))
                         .flatMap(part -> part.life().clearings.stream()
+                                .filter(clearing -> clearing.stamp().isAtLeast(part.life().left)
+                                        || !hasOutlasted(part.life(), column, typed))
                                 .filter(clearing -> !part.life().isHidden
                                         || clearing.stamp().isAtMost(part.life().left)))
                         .anyMatch(clearing -> clearing.column() == column && typed.isAtMost(clearing.until()));

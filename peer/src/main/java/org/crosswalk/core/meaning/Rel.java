@@ -93,6 +93,9 @@ public final class Rel {
     /** In a table without a naming: the UNIQUE rules by which placeholders in two keys are found to be one. */
     final List<Access> sameRows = new ArrayList<>();
 
+    /** The UNIQUE rules that foreign keys refer to. */
+    final List<Access> byNumbers = new ArrayList<>();
+
     public boolean isParent;
     /** A mapping within this peer leads to it. */
     public boolean isWrittenHere;

@@ -92,21 +92,20 @@ final class Sameness {
         });
     }
 
-    /** Whether a new row may stand for a deleted one, as far as other peers' children go: no value tells the two apart. */
+    /** Whether a new row may stand for a deleted one, as far as other peers' children go: one transaction has replaced it or merged it into another, or no value tells the two apart. */
     static boolean mayBeEnteredAgain(Image deleted, Image newcomer) {
         Rel rel = deleted.rel();
-        return isOldReplacement(deleted.life(), newcomer)
+        return (deleted.life().left.equals(newcomer.life().since)
+                        && (newcomer.life().isMoved()
+                                || !newcomer.support().support().value().equals(Claim.NEWCOMER)))
                 || IntStream.range(0, rel.width)
                         .filter(column -> rel.keyPlace[column] < 0 && !rel.isReference[column])
                         .filter(column -> Stream.of(deleted, newcomer)
                                 .allMatch(row -> row.winner(column).kind() == Cell.Kind.ENTERED))
-                        .allMatch(column -> deleted.values()[column].equals(newcomer.values()[column]));
-    }
-
-    /** Up to format 13, a row that was entered as another was deleted took over its children. See {@link Claim#EXISTS}. */
-    private static boolean isOldReplacement(Life deleted, Image newcomer) {
-        return deleted.left.equals(newcomer.life().birth.txn())
-                && newcomer.support().support().value().equals(Claim.EXISTS);
+                        .allMatch(column -> deleted.cells().get(column).stream()
+                                        .anyMatch(had -> had.value()
+                                                .equals(newcomer.winner(column).value()))
+                                || deleted.values()[column].equals(newcomer.values()[column]));
     }
 
     /** Whether a life has gone on under a key after a row left that. It is then another row, which had only been one with it. */

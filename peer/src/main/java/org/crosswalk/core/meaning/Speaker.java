@@ -218,7 +218,7 @@ public final class Speaker {
                 && !lives.getFirst().isRekeyed
                 && !lives.getFirst().statements.getFirst().isOwn();
         Image driver = mayLinger ? now.ghost(rel, new Image.Piece(key, lives.getFirst())) : row;
-        if (driver != null) {
+        if (driver != null && !(mayLinger && hasLostItsChildren(driver, now))) {
             for (Join join : rules.joins(driver, isLocal, now)) {
                 boolean hasEnded = mayLinger && !join.lingers[join.rule.driver];
                 heldEnd = hasEnded && plan.timetable.givesStillSeen(join.rule, lives.getFirst(), txn)
@@ -250,6 +250,13 @@ public final class Speaker {
             }
         }
         return row;
+    }
+
+    /** Whether they refer to it by UNIQUE values that another row has now. */
+    private boolean hasLostItsChildren(Image ghost, Tables now) {
+        return rel.byNumbers.stream()
+                .anyMatch(number -> now.find(number, ghost.at(number.columns())).stream()
+                        .anyMatch(holder -> holder.at(number.columns()).equals(ghost.at(number.columns()))));
     }
 
     void bind(int peer, Value placeholder, int column, Cell to, int source) {

@@ -88,7 +88,11 @@ final class TableSetup {
         rel.table.uniques().forEach(rel::access);
         for (Table.ForeignKey key : rel.table.foreignKeys()) {
             rel.access(key.columns());
-            plan.rel(key.parent()).access(key.parentColumns());
+            Access parent = plan.rel(key.parent()).access(key.parentColumns());
+            if (!parent.isKey() && !parent.rel().byNumbers.contains(parent)) {
+                parent.isWatched = true;
+                parent.rel().byNumbers.add(parent);
+            }
         }
         IntStream.range(0, rel.width)
                 .filter(column -> rel.mayBeUnknown[column])
