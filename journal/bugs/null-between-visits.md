@@ -1,0 +1,7 @@
+# A grade that is cleared between two visits returns at the host
+
+- **Found by** a tester who had not written the code.
+- **How it showed.** The host shows its old regrade, and home has none.
+- **Cause.** A NULL follows only the matches of its moment, and the host's ghost keeps its correction.
+- **Fix.** None yet.
+- **Test.** `4-a-null-between-visits-ends-the-hosts-regrade`
