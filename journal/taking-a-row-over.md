@@ -12,6 +12,8 @@ The identity is the value of the row's support, which had always been `true`, so
 
 The moved values keep their ages, or an unseen regrade would lose to them. That uncovered two faults which the later stamp had hidden: a newcomer merged for some rounds with a row whose delete was on its way to its origin, and an undone NULL cleared the moved value.
 
+Leaving a third peer's correction out of the moved row let its undo work. But the correction was lost if the origin had deleted the row unseen. So it is entered again, and that undo is refused.
+
 ## A swap that home does not accept
 
 A host swaps the numbers of Ada and Bob, and their home does not accept its deletes. An update of a key is a delete and an insert, home keeps both rows, and rows with one key merge. So every outcome that takes the edit puts Bob's name on Ada's record, above all that the host never had.

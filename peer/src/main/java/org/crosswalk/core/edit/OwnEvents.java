@@ -360,7 +360,7 @@ final class OwnEvents {
         boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
-                .filter(cell -> !isSameRow || rel.isName(column) || !cell.hasComeHome())
+                .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {

@@ -130,8 +130,13 @@ final class TakeOvers {
                     && draft.base instanceof Image base
                     && base.own() == null) {
                 List<Value> name = EditRunner.pick(draft.spelled, naming);
-                if (rows.get(rel, List.of(plan.codeOf(rel, name))).state().live(rel) instanceof Life holder
-                        && !deleted.contains(holder.birth())
+                if (rows.get(rel, List.of(plan.codeOf(rel, name))).state().lives(rel).stream()
+                                        .filter(life -> life.isLive() || life.isHidden())
+                                        .findFirst()
+                                        .orElse(null)
+                                instanceof Life holder
+                        && !((holder.isHidden() || deleted.contains(holder.birth()))
+                                && holder.statements().stream().allMatch(support -> isDropped(support.claim())))
                         && base.parts().stream()
                                 .noneMatch(part -> part.life().births().has(holder.birth()))) {
                     Editor.require(

@@ -97,7 +97,9 @@ final class Merge {
         hear(rel, filler, cells);
         for (int p = 0; p < parts.size(); p++) {
             Image.Piece part = parts.get(p);
-            if (part.life().patches.isEmpty() && part.life().marks.isEmpty()) {
+            if ((part.life().patches.isEmpty() && part.life().marks.isEmpty())
+                    || (rel.isName(column)
+                            && wasTakenOver(part.life(), parts.getFirst().life()))) {
                 continue;
             }
             for (Claim patch : part.life().patches) {
@@ -151,6 +153,11 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** Whoever has done that has entered the row's name anew. */
+    private static boolean wasTakenOver(Life part, Life row) {
+        return part.birth.isBefore(row.birth) && part.isSameRow(row);
     }
 
     /** Whether the source has followed a corrected name, and gone on to another. A relay that has the name as its key cannot say when. */
