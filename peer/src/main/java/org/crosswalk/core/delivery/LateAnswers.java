@@ -3,9 +3,11 @@ package org.crosswalk.core.delivery;
 import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -48,6 +50,9 @@ final class LateAnswers {
 
     /** By stuck repair, the messages that it waits for, once somebody has asked. */
     private final Map<Tau, Supplier<Set<Long>>> tokensOfRepairs = new TreeMap<>();
+
+    /** Those whose notices have come after the patience for their answers had ended. */
+    private final SequencedSet<Tau> outwaited = new LinkedHashSet<>();
 
     private long nowMs;
 
@@ -109,8 +114,8 @@ final class LateAnswers {
         noteIfRepair(wave);
         if (!isStuck) {
             forget(wave);
-        } else if (refinements.hasAny(wave.origin())) {
-            lookLater(wave);
+        } else if (refinements.hasAny(wave.origin()) && !looks.containsKey(wave)) {
+            outwaited.add(wave);
         }
     }
 
@@ -122,6 +127,12 @@ final class LateAnswers {
             }
             return pages.isSealed(wave);
         });
+        while (!outwaited.isEmpty()) {
+            Tau wave = outwaited.removeFirst();
+            if (pages.isStuck(wave)) {
+                spreadOwn(wave);
+            }
+        }
         long lookMs = toLookAt.takeDue(nowMs, PATIENCE_MS, this::look);
         return Math.min(
                 toLookAt.isEmpty() ? lookMs : lookMs + GATHER_MS,
