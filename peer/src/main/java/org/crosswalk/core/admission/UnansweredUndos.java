@@ -129,19 +129,44 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                 || !isOnlyEcho(now.claim().cell(gap.column), gap.update)) {
             return state;
         }
-        rows.reach(gap.edited, gap.update);
-        Claim claim = now.claim();
-        for (Statement old : visibility.stateBefore(gap.edited, gap.update).inputs()) {
+        Cell[] cells = new Cell[row.rel.width];
+        cells[gap.column] = givenBefore(gap.update, gap, now.claim());
+        return state.next(
+                row.rel,
+                state.txn(),
+                gap.source,
+                State.CHANGE,
+                Claim.patch(now.claim().birth(), 0, cells));
+    }
+
+    /** The last value that the source had given by then, and has not taken back. */
+    private @Nullable Cell givenBefore(Tau txn, Gap gap, Claim now) {
+        rows.reach(gap.edited, txn);
+        for (Statement old : visibility.stateBefore(gap.edited, txn).inputs()) {
             if (old.source() >> Integer.SIZE == gap.source >> Integer.SIZE
-                    && old.claim().birth().equals(claim.birth())
-                    && old.claim().route().equals(claim.route())
-                    && (old.source() == gap.source || claim.cell(gap.column) != null)
-                    && old.claim().cell(gap.column) instanceof Cell replaced) {
-                Cell[] cells = new Cell[row.rel.width];
-                cells[gap.column] = replaced;
-                return state.next(row.rel, state.txn(), gap.source, State.CHANGE, Claim.patch(claim.birth(), 0, cells));
+                    && old.claim().birth().equals(now.birth())
+                    && old.claim().route().equals(now.route())
+                    && (old.source() == gap.source || now.cell(gap.column) != null)
+                    && old.claim().cell(gap.column) instanceof Cell given) {
+                if (!isTakenBack(given, old.source(), gap)) {
+                    return given;
+                }
+                return given.age().isBefore(txn) ? givenBefore(given.age(), gap, now) : null;
             }
         }
-        return state;
+        return null;
+    }
+
+    /** It has stopped giving it for another reason than the update. */
+    private boolean isTakenBack(Cell given, long source, Gap gap) {
+        return List.copyOf(gap.edited.events).stream()
+                .anyMatch(event -> event.source == source
+                        && event.kind == State.CHANGE
+                        && event.txn.isAfter(gap.update)
+                        && event.body.cell(gap.column) instanceof Cell said
+                        && isOnlyEcho(said, gap.update)
+                        && visibility.shows(event)
+                        && visibility.stateBefore(gap.edited, event.tau).statementOf(source) instanceof Statement last
+                        && given.equals(last.claim().cell(gap.column)));
     }
 }
