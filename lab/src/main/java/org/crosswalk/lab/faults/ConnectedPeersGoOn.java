@@ -22,7 +22,7 @@ record ConnectedPeersGoOn(long withinMs) implements Checker {
             // A sheet that is removed in time need never show.
             if (ack.entry().deed() instanceof Entry.Write(Sheet sheet)
                     && removalTimes.getOrDefault(sheet.id(), Long.MAX_VALUE) > dueMs
-                    && logbook.faults.stream()
+                    && logbook.faultsAndLags()
                             .noneMatch(fault -> fault.overlaps(ack.atMs(), dueMs)
                                     && (fault.touched().contains(origin)
                                             || fault.touched().contains(peer)))) {

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.faults;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -93,6 +94,10 @@ final class Logbook implements Follower.Listener {
         this.ring = ring;
         this.clockMs = clockMs;
         originMs = clockMs.getAsLong();
+    }
+
+    java.util.stream.Stream<Fault> faultsAndLags() {
+        return Streams.concat(faults.stream(), lags.stream());
     }
 
     long nowMs() {

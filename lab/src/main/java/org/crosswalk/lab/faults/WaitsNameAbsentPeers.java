@@ -20,7 +20,7 @@ record WaitsNameAbsentPeers(long withinMs) implements Checker {
     @Override
     public void check(Logbook logbook, String peer, Consumer<String> complain) {
         for (Logbook.Look look : logbook.looks(peer)) {
-            List<String> absent = Stream.concat(logbook.faults.stream(), logbook.lags.stream())
+            List<String> absent = logbook.faultsAndLags()
                     .filter(fault -> fault.overlaps(look.beganMs() - withinMs, look.endedMs()))
                     .flatMap(fault -> fault.touched().stream())
                     .flatMap(away -> Stream.of(away, Offices.laptopOf(Ring.index(away))))

@@ -72,6 +72,27 @@ class TransactionsInRepairsTest {
     }
 
     @Test
+    void whatHasGoneIntoAStuckRepairShowsAlthoughItsOriginIsAway() {
+        Exams net = new Exams("north>a a>south south>west");
+        enter(net, "north", 1);
+        String slip = enter(net, "north", 2);
+        net.host("south").wipe();
+        net.cluster.commit("north", null, List.of(new Edit.Undo(slip, null, List.of())));
+        net.cluster.runUntilQuiet();
+        net.host("north").kill();
+        net.host("south").start();
+        assertThat(net.cluster.runUntil(() -> !net.host("south").core().isRecovering(), Cluster.QUIET_MS))
+                .isTrue();
+        net.host("west").kill();
+
+        net.cluster.runFor(10_000);
+
+        requireAllAt(net, "south", 1);
+        net.start("west");
+        requireAllAt(net, "west", 1);
+    }
+
+    @Test
     void repairsThatHaveGoneIntoEachOtherEnd() {
         Exams net = new Exams("north>a a>b b>c c>south south>c c>b b>a a>north");
         List.of("a", "b", "c").forEach(peer -> net.host(peer).wipe());

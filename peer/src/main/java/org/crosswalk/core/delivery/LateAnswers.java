@@ -182,7 +182,10 @@ final class LateAnswers {
         }
         List<Refinement> known = refinements.of(wave, Kind.SPREAD);
         Set<Long> unanswered = tokens(wave, known);
-        known.forEach(answer -> unanswered.remove(answer.token()));
+        // What has gone into a repair is answered once more.
+        known.stream()
+                .filter(answer -> !Notice.tokensOf(answer.notices()).contains(Notice.PUT_OFF))
+                .forEach(answer -> unanswered.remove(answer.token()));
         own.stream().filter(answer -> unanswered.contains(answer.token())).forEach(answer -> spread(answer, null));
     }
 

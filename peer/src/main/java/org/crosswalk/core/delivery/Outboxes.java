@@ -384,7 +384,7 @@ public final class Outboxes {
         done.forEach(seq -> answered(link, seq, null));
         for (long seq : putOff) {
             Entry entry = Objects.requireNonNull(trees.entry(link, seq));
-            note(entry, answers.putOff(entry));
+            answered(link, seq, answers.putOff(entry));
         }
     }
 
