@@ -10,5 +10,6 @@
 
 That alone was tried in 5c24ef32, and undone. The campus then shows the deleted student for as long as the laptop is away, and what it entered for her showed with her number's next owner at the peer that had deleted her.
 An absent campus had the same effect. So wherever she has gone, another origin's wave that writes under her key, or refers to it, now waits too (`StaleRows`). Once the delete is accepted, the usual rules apply: the correction is an orphan, and the exam is held.
+With ids it was not, since the newcomer has her name and not her key. Both rules now look for her by her name too.
 
-**Test.** `2-a-moved-exam-waits-for-the-laptop-that-entered-it`, `2-a-newcomer-waits-with-a-delete-that-a-laptop-must-accept`, and the two scenarios named `4-*-whose-delete-waits-*`.
+**Test.** `2-a-moved-exam-waits-for-the-laptop-that-entered-it`, `2-a-newcomer-waits-with-a-delete-that-a-laptop-must-accept`, and the scenarios named `4-*-whose-delete-waits-*`.

@@ -8,4 +8,9 @@
 
 **Fix.** In part. Since [a name is read like a key](a-repeated-name-sends-a-course-round-its-ring.md), the first case sends less than twice what it does without an outage. Letting an exam repeat its course's code from one fixed support, and not from the latest exam, saved 9% of the changes, and was not kept.
 
+In the second case, a speaker with several spellings of its key was run again for each, and history listed a row's past again for each match that ended. Both are now done once in a slice.
+
+The first case still takes 400,000 steps, of which three quarters are in runs that say nothing new. Storing a backlog's messages first, so that one run serves many, did not bring it under 40 s of processor time, and was not kept.
+Ending a run where the timelines meet again is unsound, since a ghost reads the past.
+
 **Test.** `OpenWaitsTest` has the first case. `FlatCaseTest` is expected to fail.

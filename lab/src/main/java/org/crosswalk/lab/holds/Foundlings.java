@@ -28,7 +28,7 @@ record Foundlings(Reading reading) {
         }
         Tau taken = since(parent, reference.parentColumns());
         List<Image> others = reading.whole().transactions().stream()
-                .flatMap(txn -> holder.apply(after(txn)).stream())
+                .flatMap(txn -> Stream.concat(holder.apply(after(txn)).stream(), goneNamesakes(parent, after(txn))))
                 .filter(other -> !areOne(other, parent))
                 .toList();
         if (others.isEmpty()) {
@@ -61,6 +61,15 @@ record Foundlings(Reading reading) {
                                                 instanceof Life kept
                                         && kept.birth().equals(child.life().birth()))
                         : canBeToldApart(meant, parent, taken));
+    }
+
+    /** With ids, a number is a name. */
+    private Stream<Image> goneNamesakes(Image parent, Snapshot then) {
+        return parent.rel().naming() instanceof int[] name
+                ? then.rows(parent.rel()).stream()
+                        .filter(other -> other.at(name).equals(parent.at(name))
+                                && find(other, reading.whole().now()).isEmpty())
+                : Stream.empty();
     }
 
     /** A renumbered student is another than her number's next owner. A deleted one is if some value differs that both were given. */

@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -84,7 +85,9 @@ public record PassedKeys(Tables shown, World whole, BiFunction<Access, List<Valu
                                                 access))
                                 instanceof Image noted
                 ? noted
-                : taken.isAfter(written) ? parent(after(written), access, cells) : null;
+                : meant.size() > 0 && deletedNamesake(meant, holder) instanceof Image deleted
+                        ? deleted
+                        : taken.isAfter(written) ? parent(after(written), access, cells) : null;
         Tables then = after(taken);
         if (former == null
                 || taken.isEdition()
@@ -151,6 +154,23 @@ public record PassedKeys(Tables shown, World whole, BiFunction<Access, List<Valu
             }
         }
         return null;
+    }
+
+    /** A reference that has come by a name leads to the id of whoever has that now. */
+    private @Nullable Image deletedNamesake(Stamps births, Image holder) {
+        Rel rel = holder.rel();
+        if (rel.naming == null) {
+            return null;
+        }
+        Access byName = rel.access(Ints.asList(rel.naming));
+        return holders.apply(byName, holder.at(byName.columns())).stream()
+                .flatMap(key -> shown.world.state(rel, key).lives(rel).stream()
+                        .filter(life -> !life.isLive()
+                                && births.has(life.birth)
+                                && !Sameness.hasMovedOn(shown.world, rel, life))
+                        .map(life -> shown.ghost(rel, new Image.Piece(key, life))))
+                .findFirst()
+                .orElse(null);
     }
 
     private static Tau since(Image row, List<Cell> cells) {

@@ -77,10 +77,13 @@ final class Blame {
 
     /** The items that may have been the parent with these values. */
     List<Row> formerParents(Columns parent, Value[] values) {
-        Access access = parent.access();
-        return related.everSpelled(parent.rel(), access.columns(), Constraints.probe(parent, values)).stream()
+        return formerHolders(parent.access(), Constraints.probe(parent, values));
+    }
+
+    List<Row> formerHolders(Access access, List<Value> values) {
+        return related.everSpelled(access.rel(), access.columns(), values).stream()
                 .flatMap(spelling -> access.isKey()
-                        ? Stream.of(rows.get(parent.rel(), spelling))
+                        ? Stream.of(rows.get(access.rel(), spelling))
                         : related.everListed(access, spelling).stream())
                 .toList();
     }

@@ -7,7 +7,10 @@ import java.util.List;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.PassedKeys;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -56,12 +59,17 @@ record PassedKeyFinder(
                 .mapToObj(column -> child.winner(column).value())
                 .toArray(Value[]::new);
         List<Value> key = Constraints.probe(reference.parent(), spelled);
-        return !reference.parent().access().isKey()
-                || visibility
-                                .state(reference.parent().rel(), key)
-                                .lives(reference.parent().rel())
-                                .size()
-                        != 1;
+        Rel parent = reference.parent().rel();
+        if (!reference.parent().access().isKey()) {
+            return true;
+        }
+        List<Life> lives = visibility.state(parent, key).lives(parent);
+        Stamps meant = child.support().support().seen();
+        return lives.size() != 1
+                || (parent.naming() != null
+                        && meant.size() > 0
+                        && !(lives.getFirst().isLive()
+                                && meant.any(lives.getFirst().births()::has)));
     }
 
     /** A heavy parent does not stay in the heap. */
@@ -72,9 +80,7 @@ record PassedKeyFinder(
             PassedKeys passed = new PassedKeys(
                     shown,
                     rows.present(),
-                    (_, number) -> Lists.transform(
-                            blame.formerParents(reference.parent(), number.toArray(Value[]::new)),
-                            former -> former.key));
+                    (access, number) -> Lists.transform(blame.formerHolders(access, number), former -> former.key));
             if (shown.row(child.rel, child.key) instanceof Image image
                     && reference.child().of(image.values()) instanceof Value[] values
                     && mayHavePassedOn(image, reference)

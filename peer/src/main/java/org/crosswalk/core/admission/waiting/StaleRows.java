@@ -1,6 +1,7 @@
 package org.crosswalk.core.admission.waiting;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,7 +20,9 @@ import org.crosswalk.core.admission.SpillMap;
 import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.delivery.Notice;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -256,10 +259,22 @@ final class StaleRows {
 
     /** The rows that have left here, and that a wave may have meant by this one or its parents. */
     private Stream<Long> formerOwners(Row row, Tau wave) {
+        return withParents(row, wave).flatMap(this::ghostsAt).map(ghost -> unaccepted(ghost.birth()));
+    }
+
+    /** Those that have had its key, or under another id its name. */
+    private Stream<Life> ghostsAt(Address place) {
         Tables tables = new Tables(plan, rows.present());
-        return withParents(row, wave)
-                .flatMap(place -> tables.ghosts(place.rel, place.key).stream())
-                .map(ghost -> unaccepted(ghost.life().birth()));
+        Stream<Life> ofKey = tables.ghosts(place.rel, place.key).stream().map(Image.Piece::life);
+        if (!(place.rel.naming() instanceof int[] naming && tables.row(place.rel, place.key) instanceof Image owner)) {
+            return ofKey;
+        }
+        Access byName = place.rel.access(Ints.asList(naming));
+        return Stream.concat(
+                ofKey,
+                rows.find(byName, owner.at(byName.columns()), null, Integer.MAX_VALUE).stream()
+                        .flatMap(item -> item.state().lives(place.rel).stream())
+                        .filter(life -> !life.isLive() || owner.parts().size() > 1));
     }
 
     /** The peer that has deleted a row cannot have meant it. */
