@@ -13,6 +13,8 @@ A speaker is frozen only if a wave that rewrites the past would change a key or 
 
 It is not frozen while the difference may hold an edit that was still to be sent: one whose job is unfinished, or anything that a repair adds. Half of that transaction would stay behind.
 
-**Costs.** The source's log grows by the history of the threatened rows. An edit from before the edition that arrives after the freeze no longer reaches that row. The sequential judge takes the records from the logs as input, as it does kept corrections.
+**Costs.** The source's log grows by the history of the threatened rows. An edit from before the edition that arrives after the freeze no longer reaches that row. The sequential judge takes the records from the logs as input, as it does kept corrections. Fresh engines freeze for themselves, and are not compared where that gives other rows, which the report counts.
 
-**Open.** A source that first hears of the drop while it recovers from a lost disk has nothing to freeze, and takes the rows back.
+A source that first hears of the drop while it recovers from a lost disk has nothing to freeze. Its target then logs the leftovers instead (`UnfrozenRows`), in the tables to which only kept mappings lead from there.
+
+**Open.** In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.engine.LateStarts;
 import org.crosswalk.core.engine.PeerEngine;
@@ -35,6 +36,7 @@ public final class FreshEngines {
     private final Bench bench;
     private final Redefinition redefinition;
     private final Set<Tau> done = new HashSet<>();
+    private boolean keepsOtherRows;
 
     /** They have run nothing yet. */
     public FreshEngines(Log log, Redefinition redefinition) {
@@ -80,6 +82,7 @@ public final class FreshEngines {
 
     /** Which corrections had come home before their rows were dropped depends on arrival. So a twin takes its original's for its own. */
     private void keepTheSame(String name, Plan plan, Log log) {
+        keepsOtherRows |= !frozenEvents(plan, log.entries()).equals(frozenEvents(plan, Log.on(bench.store(name))));
         Set<Change> originals = new LinkedHashSet<>(Log.keptCorrections(plan, log.entries()));
         Set<Change> twins = new LinkedHashSet<>(Log.keptCorrections(plan, Log.on(bench.store(name))));
         List<Change> changes = new ArrayList<>();
@@ -95,6 +98,18 @@ public final class FreshEngines {
                     stamp,
                     entry.list(changes, change -> change.write(entry, stamp)).toBytes());
         }
+    }
+
+    private static Set<Change> frozenEvents(Plan plan, SortedMap<Tau, byte[]> entries) {
+        return Log.frozenSpeakers(plan, entries).values().stream()
+                .flatMap(speaker -> speaker.parts().stream())
+                .flatMap(part -> part.events().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether other rows had come by a kept mapping when a drop cut its source off. These engines then had other inputs than their originals. */
+    public boolean keepsOtherRows() {
+        return keepsOtherRows;
     }
 
     public Engine engine(String peer) {

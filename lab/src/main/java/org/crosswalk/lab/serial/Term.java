@@ -119,6 +119,7 @@ final class Term implements Observer {
             surprises.compareWithAlways(log, expected.run());
         }
         long serialBytes = expected.fresh().frameBytes();
+        scene.count("runs whose fresh engines kept other rows", expected.fresh().keepsOtherRows() ? 1 : 0);
         scene.count("transactions", log.entries().size());
         scene.count("transactions that flipped too often", expected.run().cutTransactions());
         scene.count("kB of frames", sentBytes / 1000);

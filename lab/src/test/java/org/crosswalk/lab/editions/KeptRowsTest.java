@@ -10,6 +10,7 @@ import org.crosswalk.model.api.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With {@code --keep-rows}, what has come stays as it is. */
 class KeptRowsTest {
@@ -363,5 +364,35 @@ class KeptRowsTest {
         assertThat(story.trust("west", "distrust = [\"north\"]").apply(mappings).exams("west"))
                 .isEqualTo("own B");
         assertThat(story.loseDisk("south").exams("west")).isEqualTo("own B");
+    }
+
+    @Test
+    void theyOutlastADropOfWhichTheirSourceHearsAsItRecovers() {
+        Story story = droppedDuringARecovery();
+
+        assertThat(story.exams("west")).isEqualTo("e1 A");
+        assertThat(story.loseDisk("south").loseDisk("west").exams("west")).isEqualTo("e1 A");
+    }
+
+    private static Story droppedDuringARecovery() {
+        Story story = new Story(OUT, ON).put("north", "exam", "e1", "A").applyKeepingRows(OUT);
+        story.host("south").wipe();
+        return story.apply();
+    }
+
+    @Test
+    void andThenGoWhenTheirMappingIsPutBack() {
+        assertThat(droppedDuringARecovery().apply(ON).exams("west")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a recovering source has nothing to freeze, and its target cannot tell the two mappings' events apart")
+    void alsoBesideAMappingInForceToTheSameTable() {
+        String other = "mapping visits: south.visit(id: e) -> west.exam(id: e).";
+        Story story = new Story(OUT, ON, other).put("north", "exam", "e1", "A").applyKeepingRows(OUT, other);
+        story.host("south").wipe();
+
+        assertThat(story.apply(other).exams("west")).isEqualTo("e1 A");
     }
 }

@@ -55,7 +55,6 @@ class PictureTest {
     }
 
     @Test
-    @ExpectedToFail("the cause is not traced: an edit on the picture lets north's older grade beat south's")
     void theSameRivalValueWins() throws IOException {
         randomEditsGetTheSameAnswersAndEndInTheSameTables(49);
     }

@@ -58,6 +58,10 @@ final class TakeOvers {
     }
 
     private boolean isDropped(Claim support) {
+        if (support.latest().isSome() && plan.atlas.numbers.fate(support.root().origin()) == Fate.KEPT) {
+            // A retired peer cannot go on with it either.
+            return true;
+        }
         return support.latest().isSome()
                 && support.homes().stream().anyMatch(Home::isOriginal)
                 && support.route()

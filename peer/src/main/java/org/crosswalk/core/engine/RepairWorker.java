@@ -26,6 +26,7 @@ record RepairWorker(Core core) implements Recovery.Worker {
         frozen.forEach(speaker -> changes.addAll(core.replay.keptRows.restore(FrozenSpeaker.of(speaker))));
         // The disk may have been lost before it could log the end of these.
         changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
+        changes.removeIf(change -> UnfrozenRows.isReleased(core, change));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
     }
 

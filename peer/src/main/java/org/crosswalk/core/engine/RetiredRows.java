@@ -51,20 +51,28 @@ final class RetiredRows {
 
     /**
      * A neighbour that has lost a retired peer's rows takes back what it had made of them. This peer logs those events as they go, under a
-     * feed that nobody sends by. Returns the retractions, and those.
+     * feed that nobody sends by, and likewise {@link UnfrozenRows}. Returns the retractions, and those.
      */
     static List<Change> keepAmong(Core core, Link link, List<Change> retractions) {
         List<Integer> retired = core.recovery.differences().lostSourcesOf(link.peer);
-        if (retired.isEmpty()) {
+        Set<String> unfrozen = retractions.isEmpty() ? Set.of() : UnfrozenRows.tables(core.plan, link);
+        if (retired.isEmpty() && unfrozen.isEmpty()) {
             return retractions;
         }
         Set<Object> kept = retractions.stream()
-                .filter(change -> retired.stream().anyMatch(source -> hasComeFrom(source, change, core.plan.atlas)))
+                .filter(change -> unfrozen.contains(change.rel.table.name())
+                        || retired.stream().anyMatch(source -> hasComeFrom(source, change, core.plan.atlas)))
                 .map(RetiredRows::statementOf)
                 .collect(Collectors.toSet());
         List<Change> events = retractions.stream()
                 .filter(change -> kept.contains(statementOf(change)) && !core.gate.isOpen(change.tau.txn()))
-                .map(change -> change.adopted().at(change.rel, Link.eventFeed(Link.MOST + link.index()), 0))
+                .map(change -> change.adopted()
+                        .at(
+                                change.rel,
+                                unfrozen.contains(change.rel.table.name())
+                                        ? UnfrozenRows.feedOf(link)
+                                        : Link.eventFeed(Link.MOST + link.index()),
+                                0))
                 .toList();
         if (!events.isEmpty()) {
             core.logApart(events);

@@ -119,6 +119,7 @@ final class Uptake {
                 .filter(link -> link.isClosed && before.atlas.numbers.fate(link.peer) == Fate.IN_FORCE)
                 .toList();
         List<Change> withoutAWay = KeptCorrections.withoutAWay(core);
+        withoutAWay.addAll(UnfrozenRows.release(core, before, this::forEachRow));
         if (!concern.speakers().isEmpty()
                 || !retired.isEmpty()
                 || core.replay.hasGuessed()

@@ -156,7 +156,7 @@ final class PictureSheet implements VisibleRows {
         cells.forEach((column, value) -> {
             Value old = draft.row().values().get(column);
             boolean isKey = table.key().contains(column);
-            if (Unknown.BLANK.is(value)) {
+            if (Unknown.BLANK.is(value) || (value.equals(old) && Rule.isReference(table, column))) {
                 typed.remove(column);
             } else if (value.isReal() && isKey && Unknown.canBeBound(old) && !Rule.isReference(table, column)) {
                 typed.remove(column);

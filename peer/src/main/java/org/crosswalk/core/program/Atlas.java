@@ -73,7 +73,7 @@ public final class Atlas {
     }
 
     /** The latest edition that drops any text, or none. */
-    Tau lastDrop() {
+    public Tau lastDrop() {
         return found.lastDrop();
     }
 

@@ -11,6 +11,9 @@ import org.crosswalk.lab.sim.Tables;
 final class ArrivalOrderLeavesNoTrace implements Expectation.Judge {
     @Override
     public void judge(Host host, Expectation expected) {
+        if (expected.fresh().keepsOtherRows()) {
+            return;
+        }
         Engine twin = expected.fresh().engine(host.name());
         String what = host.name() + " differs from an engine that got one transaction at a time";
         Violation.throwIf(this, Contrast.of(what + ", in its holds", holds(twin), holds(host.engine())));
