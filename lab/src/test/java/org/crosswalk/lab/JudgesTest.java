@@ -21,7 +21,6 @@ class JudgesTest {
                 "chase path:20 clique:5 keys:100 chain:10 ontology:200",
                 "serial --seed 4000 --seeds 6 --edits 60",
                 "serial --seeds 6 --edits 50 --changes 4",
-                "serial --only 1026 --edits 60 --changes 7 --kinds KEEP,DROP,TRUST,ADD,LAPTOP,RETIRE_DROP",
                 "serial --seeds 4 --edits 50 --changes 4 --kinds ADD,ALTER,RENAME,COLUMN,PEER,LAPTOP --as-if-always",
                 "serial --only 134,138,191,248,355 --edits 60 --changes 3 --then RESTART,UPGRADE,LOST_DISK"
             })

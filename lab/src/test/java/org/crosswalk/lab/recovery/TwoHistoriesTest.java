@@ -3,6 +3,7 @@ package org.crosswalk.lab.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.lab.sim.MemoryStore;
@@ -127,6 +128,16 @@ class TwoHistoriesTest {
         net.start("south");
 
         assertThat(exams("north")).containsExactly("1 9");
+    }
+
+    @Test
+    void whatIsSentAgainHasNotWaitedSince1970() {
+        commit(insert(1, 5));
+        net.host("west").kill();
+        net.wipe("south");
+
+        assertThat(net.host("south").engine().status().state()).isEqualTo("recovering");
+        assertThat(net.host("north").engine().firstInLine()).doesNotContainValue(Instant.EPOCH);
     }
 
     private void editRestored(MemoryStore backup, Edit... edits) {

@@ -2,16 +2,23 @@ package org.crosswalk.host.process;
 
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.definition.DefinitionChange;
+import org.crosswalk.model.api.Status;
 import org.crosswalk.model.network.Edition;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
 
 /** The retirements that the core cannot follow. */
-final class Retirements {
+public final class Retirements {
     private Retirements() {}
 
     /** Fails with a message for the user if the next definition cannot follow the one in force, which has its editions. */
@@ -28,6 +35,31 @@ final class Retirements {
                         "nothing was changed, since the rows of an earlier peer named %s were kept; choose another name"
                                 .formatted(added));
             }
+        }
+    }
+
+    /** A change begins a recovery anew, and a peer that is retired by it does not send its rows again. */
+    public static void requireNoneIsBeingRecoveredFrom(Path folder, DefinitionChange change) {
+        Set<List<String>> asked = new HashSet<>();
+        for (Mapping mapping : change.before().mappings()) {
+            if (!change.after().peers().containsKey(mapping.source())
+                    && change.after().peers().containsKey(mapping.target())
+                    && asked.add(List.of(mapping.source(), mapping.target()))
+                    && recoversWithRowsOf(
+                            mapping.source(), folder, change.before().peer(mapping.target()))) {
+                throw new IllegalArgumentException(
+                        "nothing was changed, since %1$s is recovering, and would lose the rows that %2$s has given back. Retire %2$s once %1$s is ready"
+                                .formatted(mapping.target(), mapping.source()));
+            }
+        }
+    }
+
+    private static boolean recoversWithRowsOf(String source, Path folder, Peer peer) {
+        try {
+            Status status = PeerClient.reach(folder, peer).status();
+            return status.state().equals("recovering") && !status.waitingFor().contains(source);
+        } catch (IOException _) {
+            return false;
         }
     }
 

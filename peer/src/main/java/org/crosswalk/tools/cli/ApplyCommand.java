@@ -9,6 +9,7 @@ import org.crosswalk.host.definition.Sources;
 import org.crosswalk.host.process.Applied;
 import org.crosswalk.host.process.Misfits;
 import org.crosswalk.host.process.Removals;
+import org.crosswalk.host.process.Retirements;
 import org.crosswalk.model.network.Network;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,6 +79,7 @@ final class ApplyCommand implements Callable<Integer> {
         }
         if (keepsRows) {
             Removals.requireAllCanStay(change);
+            Retirements.requireNoneIsBeingRecoveredFrom(network.folder, change);
             applied.requireBroughtEditionsDropNothing();
         } else if (!dropsRows) {
             Removals.requireNone(change);

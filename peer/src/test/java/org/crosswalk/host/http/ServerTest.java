@@ -82,10 +82,21 @@ class ServerTest {
                             var _ = channel.write(new DefaultHttpContent(Unpooled.copiedBuffer("a,b", UTF_8)));
                             Reply.Stream.end(channel);
                         }))),
+                new ApiRoute(
+                        "GET",
+                        "/echo",
+                        Access.NONE,
+                        request ->
+                                completedFuture(say(request.uri().parameters().toString()))),
                 new ApiRoute("GET", "/open/*", Access.NONE, _ -> completedFuture(say("open")))));
         int free = TestNetwork.freePort();
         SOCKETS.listen(new Peer.Address("127.0.0.1", free), api::accept);
         return free;
+    }
+
+    @Test
+    void aSemicolonEndsNoParameter() throws IOException {
+        assertThat(exchange("GET /echo?key=a;b HTTP/1.1\r\n" + CLOSE + "\r\n")).contains("key=[a;b]");
     }
 
     @Test

@@ -1,0 +1,53 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.tools.cli.Site.run;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.process.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A change begins a recovery anew, and a retired peer would not send its rows a second time. */
+@Timeout(300)
+class RetirementTest {
+    @Test
+    void itWaitsForARecoveryThatHasThosePeersRows(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        new TestNetwork(site.net())
+                .campus("north")
+                .campus("south")
+                .laptop("ada")
+                .students("north", "south")
+                .students("ada", "north");
+        try {
+            site.up();
+            site.client("ada").commit(TestNetwork.insertStudents(1, 2));
+            site.settle();
+            site.kill("south");
+            site.kill("north");
+            PrivateFiles.deleteAll(site.data().resolve("north"));
+            site.up("north");
+            TestNetwork.await(
+                    "ada has sent all",
+                    () -> site.client("north").status().waitingFor().equals(List.of("south")));
+            PrivateFiles.deleteAll(site.net().resolve("peers/ada"));
+            Files.delete(site.net().resolve("mappings/ada_students_north.map"));
+
+            assertThat(run(1, "apply", site.net(), "--keep-rows")).contains("north is recovering");
+
+            site.up("south");
+            TestNetwork.await(
+                    "north is ready",
+                    () -> site.client("north").status().state().equals("ready"));
+            run(0, "apply", site.net(), "--keep-rows");
+            assertThat(site.students("north")).isEqualTo(2);
+        } finally {
+            site.down();
+        }
+    }
+}
