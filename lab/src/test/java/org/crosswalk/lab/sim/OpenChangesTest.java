@@ -3,14 +3,19 @@ package org.crosswalk.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.sim.Networks.insert;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -126,5 +131,47 @@ class OpenChangesTest implements Observer {
         assertThat(north.read().rows("memo")).hasSize(1_500);
         assertThat(north.engine().status().held()).isEqualTo(1);
         assertThat(north.engine().status().changing()).isFalse();
+    }
+
+    /** No step shows that, so the copy for SQL must be made again. */
+    @Test
+    void aNewRankThatLetsAnotherFillWinBeginsANewSeriesOfSteps() {
+        Map<String, String> files = new HashMap<>(Map.of("mappings/all.map", """
+        mapping a: north.course(code: k) -> south.course(id: i, code: k).
+        mapping b: south.course(id: i, code: k) -> west.course(id: i, code: k).
+        """));
+        for (String peer : List.of("north", "south", "west")) {
+            files.put(
+                    "peers/" + peer + "/schema.sql",
+                    "CREATE TABLE course (id INTEGER PRIMARY KEY, code INTEGER NOT NULL UNIQUE);");
+            files.put("peers/" + peer + "/peer.toml", "api = '%1$s:1'\nlink = '%1$s:2'\n".formatted(peer));
+        }
+        Network first = NetworkReader.read(files);
+        Cluster chain = new Cluster(first, 1, Timing.USUAL, new Observer() {});
+        chain.startAll();
+        var _ = chain.commit("north", null, List.of(insert(Networks.table(first, "north", "course"), 1, 5)));
+        chain.runUntilQuiet();
+        Host west = chain.host("west");
+        for (String peer : List.of("west", "south")) {
+            List<Value> key =
+                    chain.host(peer).read().rows("course").keySet().iterator().next();
+            var _ = chain.commit(
+                    peer,
+                    null,
+                    List.of(new Edit.Update(
+                            Networks.table(first, peer, "course"), key, Map.of(0, new Value.Int(peer.length())))));
+            chain.runUntilQuiet();
+        }
+        boolean showsItsOwn = west.read().rows("course").containsKey(List.of(new Value.Int(4)));
+        long series = west.engine().stepSeries();
+
+        files.merge(
+                "peers/west/peer.toml", "[trust]\nrank = { south = " + (showsItsOwn ? 5 : -5) + " }", String::concat);
+        west.redefine(NetworkReader.read(files)
+                .after(first, Edition.stampAfter(west.engine().clock()), false));
+        west.start();
+
+        assertThat(west.read().rows("course")).containsOnlyKeys(List.of(List.of(new Value.Int(showsItsOwn ? 5 : 4))));
+        assertThat(west.engine().stepSeries()).isNotEqualTo(series);
     }
 }

@@ -66,7 +66,12 @@ public final class Visibility implements Rows.Hiding, World {
 
     /** For the rows of a branch of the store. */
     public Visibility(Visibility trunk, Rows rows) {
-        this.plan = trunk.plan;
+        this(trunk, trunk.plan, rows);
+    }
+
+    /** For rows that are read under another edition. */
+    public Visibility(Visibility trunk, Plan plan, Rows rows) {
+        this.plan = plan;
         this.rows = rows;
         strict = trunk.strict;
         waveOfSerial = trunk.waveOfSerial.branch();

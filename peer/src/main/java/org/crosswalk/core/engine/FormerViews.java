@@ -16,7 +16,7 @@ final class FormerViews {
     FormerViews(Core core, Plan before) {
         this.core = core;
         rows = new Rows(before, core.batch, core.limits);
-        rows.hiding = visibility = new Visibility(core.visibility, rows);
+        rows.hiding = visibility = new Visibility(core.visibility, before, rows);
     }
 
     /** Otherwise there is no point in comparing. */
