@@ -205,7 +205,11 @@ record Followers(Reading reading) {
                 && ended.claim()
                         .support()
                         .needs()
-                        .any(edit -> edit.isAfter(ended.claim().birth()) && reading.isHeld(edit));
+                        .any(edit -> (edit.isAfter(ended.claim().birth())
+                                        || (ended.claim().isTakenOver()
+                                                && edit.isOfSameTxn(
+                                                        ended.claim().birth())))
+                                && reading.isHeld(edit));
     }
 
     private boolean meetsAKeptKey(Input input) {

@@ -97,6 +97,11 @@ public record Claim(
         return support != null && support.content() instanceof Value.Int taken ? taken : Rel.entryOfBirth(birth);
     }
 
+    /** Whether its insert has only given another peer's row a new key. */
+    public boolean isTakenOver() {
+        return !identity().equals(Rel.entryOfBirth(birth));
+    }
+
     /** The transaction that entered the row. */
     public Tau root() {
         return support != null ? support.author() : birth.txn();
@@ -160,9 +165,11 @@ public record Claim(
         return parts;
     }
 
-    /** The transactions after its insert that have given its row this key. */
+    /** The transactions after its first insert that have given its row this key. */
     public Stamps movers() {
-        return support != null && is(MOVED) ? support.needs().only(birth::isBefore) : Stamps.NONE;
+        return support != null && is(MOVED)
+                ? support.needs().only(edit -> birth.isBefore(edit) || (isTakenOver() && edit.isOfSameTxn(birth)))
+                : Stamps.NONE;
     }
 
     /** A support's end is to be held with this transaction, if there is one. */
