@@ -131,6 +131,7 @@ paths:
       summary: Export a whole table, as of one moment
       parameters:
         - {name: table, in: query, required: true, schema: {type: string}}
+        - {name: parts, in: query, description: Whether it may see some parts of a commit without the rest., schema: {type: boolean}}
       responses:
         "200":
           description: CSV with a header, in the order of the key.

@@ -214,7 +214,16 @@ public final class PeerClient {
     public record Export(long rows, InputStream csv) {}
 
     public Export export(String table) throws IOException {
-        HttpResponse<InputStream> response = respond(request("/v1/export?table=" + encoded(table)));
+        return exportAt("/v1/export?table=" + encoded(table));
+    }
+
+    /** The same without waiting for the last part of a commit. */
+    public Export exportAmidParts(String table) throws IOException {
+        return exportAt("/v1/export?parts=true&table=" + encoded(table));
+    }
+
+    private Export exportAt(String path) throws IOException {
+        HttpResponse<InputStream> response = respond(request(path));
         return new Export(response.headers().firstValueAsLong("Row-Count").orElseThrow(), body(response));
     }
 

@@ -33,7 +33,10 @@ public final class WholeReads {
     }
 
     /** The read must not block, and must run its argument before it answers. It is made again if a first part has come meanwhile. */
-    public <T> CompletableFuture<T> run(Function<Runnable, CompletableFuture<T>> read) {
+    public <T> CompletableFuture<T> run(boolean maySeeParts, Function<Runnable, CompletableFuture<T>> read) {
+        if (maySeeParts) {
+            return read.apply(() -> {});
+        }
         CompletableFuture<Boolean> atStart = whole;
         Runnable check = () -> {
             if (!whole.equals(atStart)) {
@@ -50,7 +53,7 @@ public final class WholeReads {
                                                 "unavailable",
                                                 "a very large commit has come only in part; if 'crosswalk attach' has stopped, start it again")))
                 .exceptionallyCompose(problem -> Throwables.getRootCause(problem) instanceof OvertakenException
-                        ? run(read)
+                        ? run(false, read)
                         : CompletableFuture.failedFuture(problem));
     }
 }

@@ -45,7 +45,7 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        request.allowParameters("table");
+        request.allowParameters("table", "parts");
         Table table = request.readableTable(peer, request.requiredParameter("table"));
         if (request.isHead()) {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
@@ -54,7 +54,9 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
         if (!files.tryAcquire()) {
             throw ApiError.overloaded();
         }
-        return reads.run(check -> worker.run(() -> SqlTables.retrying(() -> write(table, request.rights(), check))))
+        return reads.run(
+                        request.maySeeParts(),
+                        check -> worker.run(() -> SqlTables.retrying(() -> write(table, request.rights(), check))))
                 .whenComplete((_, problem) -> {
                     if (problem != null) {
                         files.release();

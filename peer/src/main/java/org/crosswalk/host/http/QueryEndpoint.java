@@ -38,9 +38,7 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        return "true".equals(request.parameter("parts"))
-                ? answer(request, () -> {})
-                : Readiness.instance(keeper).wholeReads().run(check -> answer(request, check));
+        return Readiness.instance(keeper).wholeReads().run(request.maySeeParts(), check -> answer(request, check));
     }
 
     private CompletableFuture<Reply> answer(Request request, Runnable check) {

@@ -60,6 +60,10 @@ record Request(
         T read(JsonParser in) throws IOException;
     }
 
+    boolean maySeeParts() {
+        return "true".equals(parameter("parts"));
+    }
+
     /** The codec drops the body of any answer to it, but a {@link Reply.Stream} must not be started. */
     boolean isHead() {
         return method.equals(HttpMethod.HEAD);

@@ -191,7 +191,7 @@ public final class Salvage {
     private static PeerClient.Export awaitExport(PeerClient client, String table) throws IOException {
         while (true) {
             try {
-                return client.export(table);
+                return client.exportAmidParts(table);
             } catch (ApiException e) {
                 if (!Objects.equals(QueryException.catchingUp().getMessage(), e.getMessage())
                         || client.get("/v1/status").has("problem")) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's database has taken a slip back, and its peer has not heard that yet. Meanwhile south rightly uses that name. */
 class AttachedNamesakesTest extends WithLikeCampuses {
@@ -30,6 +32,27 @@ class AttachedNamesakesTest extends WithLikeCampuses {
                 "UPDATE guest SET number = 'N1'",
                 "INSERT INTO guest VALUES ('S1', 'Ann')");
         awaitAtBoth(GUESTS, "N1|Bob||", "S1|Ann||");
+    }
+
+    /** North ranks south higher, and south ranks both alike. */
+    @ParameterizedTest
+    @CsvSource({"north, south", "south, north"})
+    @ExpectedToFail("an insert replaces the values of a row that it joins by name")
+    void aWaitingInsertOverridesNoValueOfItsNamesake(String stopped, String other) throws Exception {
+        sql(other, "INSERT INTO student (number, name) VALUES ('S1', 'Ann')");
+        attach(other);
+        attach(stopped);
+        awaitRows(stopped, "SELECT id FROM student", "1");
+        stopAttach(stopped);
+        sql(stopped, "INSERT INTO exam (student, term, name) VALUES (1, 1, 'early')");
+        letAnHourPass(stopped);
+        sql(
+                other,
+                "INSERT INTO exam (student, term, name) VALUES (1, 1, 'early'); COMMIT; UPDATE exam SET name = 'regraded'");
+        awaitAtPeer(stopped, "SELECT name FROM exam", "regraded");
+        attach(stopped);
+
+        assertThat(sql(stopped, EXAMS)).isEqualTo("S1|Ann|1|regraded");
     }
 
     private void slip(boolean isSent, String slip, String correction, String atSouth) throws Exception {

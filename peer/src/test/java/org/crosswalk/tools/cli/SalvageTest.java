@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +56,14 @@ class SalvageTest {
                 .content()
                 .containsPattern("4711.*grade,11")
                 .containsPattern("4712.*grade,6");
+    }
+
+    @Test
+    void aCommitThatHasComeInPartKeepsNoRowBack() throws Exception {
+        site.client("south").commit("""
+                {"more": true, "edits": [{"op": "insert", "table": "exam", "row": {"id": 1}}]}""".getBytes(StandardCharsets.UTF_8));
+
+        assertThat(salvage()).contains("1 row of exam");
     }
 
     @Test
