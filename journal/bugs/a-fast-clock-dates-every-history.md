@@ -10,11 +10,12 @@
 But a laptop that is offline goes on drawing true stamps in the range that was passed, so its edits were dated before they were made. The notes also went with a lost disk.
 
 **Fix.** A note is for one transaction, whose stamp is ahead when it shows, and goes into the peer's log (`Dates`). Alone, that would let a slow clock date everybody's changes too early.
-So a clock counts only if it has agreed with the stamps before, and has not been set back since.
+So a clock counts only if it has agreed with the stamps in this run, and has kept up with the steady clock since. A restart amid the leap goes on dating.
+At first the time of the last agreement was stored instead. A tester then set a clock back by an hour after a quiet night, and had a regrade dated before it was made.
 
 **Cost.** Only while stamps are over a minute ahead: a record for each transaction that shows, and an entry of the log for each turn with one.
 
-**Still open.** The peer whose clock was ahead, and one that joins meanwhile, cannot tell that from a slow clock of their own. Sending each transaction's time of day with it would mend that, and would date a slow origin's edits wrongly instead.
+**Still open.** The peer whose clock was ahead, and one that had shown no change since its start, cannot tell that from a slow clock of their own. Sending each transaction's time of day with it would mend that, and would date a slow origin's edits wrongly instead.
 What arrives during a recovery keeps its stamp's time.
 
 **Test.** `TimesInHistoryTest`. Its `aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly` is expected to fail.

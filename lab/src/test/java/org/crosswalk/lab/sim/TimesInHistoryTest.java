@@ -86,6 +86,22 @@ class TimesInHistoryTest {
         assertThat(timeAtSouth(2)).isBetween(before, now());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatIsSetBackByLessThanAQuietSpell(boolean isRestarted) {
+        startAndAgree();
+        cluster.runFor(Duration.ofMinutes(10).toMillis());
+        cluster.host("south").skewClock(-Duration.ofMinutes(5).toMillis());
+        if (isRestarted) {
+            cluster.host("south").kill();
+            cluster.host("south").start();
+        }
+        Instant before = now();
+        enter("north", 2);
+
+        assertThat(timeAtSouth(2)).isBetween(before, now());
+    }
+
     @Test
     @ExpectedToFail("a clock that is put right looks like one that has fallen behind")
     void aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly() {

@@ -31,7 +31,8 @@ final class KeptHistory {
                 sources,
                 this::hasReaders,
                 () -> Math.max(core.meta.clock, Tau.clockAt(core.delivery.wallMs()) - 1),
-                () -> core.delivery.wallMs());
+                () -> core.delivery.wallMs(),
+                () -> core.delivery.nowMs());
         core.batch.scan(Space.PICTURE.key(), Space.PICTURE.key(), (_, _) -> {
             isBeingUpgraded = true;
             return false;

@@ -12,12 +12,12 @@ import org.crosswalk.model.value.Tau;
  * Says when a change was made. That is the time of its stamp, but stamps follow the fastest clock in the network. So where one is far ahead,
  * a peer notes when it first showed that change.
  *
- * <p>It could be this peer's clock that is behind. So that dates changes only if it has once agreed with the stamps, and has not been set back
- * since. For other peers' changes, it must have agreed with one of theirs.
+ * <p>It could be this peer's clock that is behind. So that dates changes only if it has agreed with the stamps in this run, and has not been set back
+ * since. For other peers' changes, it must have agreed with one of theirs. A run that begins while dated stamps are still ahead goes on dating.
  */
 public final class Dates {
     private static final char DATE = 'd';
-    private static final char AGREED = 'a';
+    private static final int MOST_RECALLED = 1_000;
     private static final long TOLERANCE_MS = Duration.ofMinutes(1).toMillis();
 
     private final Batch batch;
@@ -25,23 +25,23 @@ public final class Dates {
     /** No later stamp has a note. */
     private Tau latest;
 
-    /** When the clock has last agreed with any stamp, and with another peer's. */
-    private final Agreement withAny, withOthers;
+    /** How far the time of day was ahead of the steady clock when it last agreed with any stamp, and with another peer's. */
+    private long agreedWithAnyMs = Long.MAX_VALUE, agreedWithOthersMs = Long.MAX_VALUE;
+
+    private boolean hasRecalled;
 
     Dates(Batch batch) {
         this.batch = batch;
         latest = firstStored(Tau.NONE).equals(Tau.NEVER) ? Tau.NONE : Tau.NEVER;
-        withAny = new Agreement(false);
-        withOthers = new Agreement(true);
     }
 
-    private static Encoder key(char kind) {
-        return Space.KEPT_CHANGE.key().octet(kind);
+    private static Encoder key() {
+        return Space.KEPT_CHANGE.key().octet(DATE);
     }
 
     public Instant of(Tau stamp) {
         return Instant.ofEpochMilli(
-                stamp.txn().isAtMost(latest) && batch.get(key(DATE).tau(stamp.txn())) instanceof byte[] note
+                stamp.txn().isAtMost(latest) && batch.get(key().tau(stamp.txn())) instanceof byte[] note
                         ? new Decoder(note).number()
                         : stamp.wallMs());
     }
@@ -53,8 +53,8 @@ public final class Dates {
 
     private Tau firstStored(Tau from) {
         Tau[] found = {Tau.NEVER};
-        batch.scan(key(DATE), key(DATE).tau(from), (key, _) -> {
-            found[0] = new Decoder(key, key(DATE).size()).tau();
+        batch.scan(key(), key().tau(from), (key, _) -> {
+            found[0] = new Decoder(key, key().size()).tau();
             return false;
         });
         return found[0];
@@ -65,43 +65,38 @@ public final class Dates {
      *
      * @param heard the latest stamp that this peer knows of
      */
-    boolean needsNote(Tau stamp, boolean isOwn, Tau heard, long wallMs) {
-        boolean agrees = stamp.wallMs() > wallMs - TOLERANCE_MS && heard.wallMs() < wallMs + TOLERANCE_MS;
-        withAny.update(agrees, wallMs);
-        withOthers.update(agrees && !isOwn, wallMs);
+    boolean needsNote(Tau stamp, boolean isOwn, Tau heard, long wallMs, long steadyMs) {
+        long offsetMs = wallMs - steadyMs;
+        if (!hasRecalled && latest.isSome()) {
+            recall(wallMs, offsetMs);
+        }
+        hasRecalled = true;
+        if (stamp.wallMs() > wallMs - TOLERANCE_MS && heard.wallMs() < wallMs + TOLERANCE_MS) {
+            agree(isOwn, offsetMs);
+        }
         return stamp.wallMs() > wallMs + TOLERANCE_MS
-                && (isOwn ? withAny : withOthers).lastMs > 0
+                && offsetMs + TOLERANCE_MS > (isOwn ? agreedWithAnyMs : agreedWithOthersMs)
                 && of(stamp).toEpochMilli() == stamp.wallMs();
     }
 
-    void note(Tau stamp, long wallMs) {
-        batch.put(key(DATE).tau(stamp), new Encoder().number(wallMs));
-        latest = Tau.max(latest, stamp);
+    private void agree(boolean isOwn, long offsetMs) {
+        agreedWithAnyMs = offsetMs;
+        agreedWithOthersMs = isOwn ? agreedWithOthersMs : offsetMs;
     }
 
-    /** A note that the log has given back also shows that the clock was trusted. */
-    void restore(Tau stamp, boolean isOwn, long wallMs) {
-        note(stamp, wallMs);
-        withAny.update(true, wallMs);
-        withOthers.update(!isOwn, wallMs);
-    }
-
-    private final class Agreement {
-        private final Encoder key;
-
-        /** Or 0. */
-        private long lastMs;
-
-        Agreement(boolean isWithOthers) {
-            key = key(AGREED).flag(isWithOthers);
-            lastMs = batch.get(key) instanceof byte[] record ? new Decoder(record).number() : 0;
-        }
-
-        void update(boolean agrees, long wallMs) {
-            if (wallMs < lastMs - TOLERANCE_MS || (agrees && wallMs > lastMs + TOLERANCE_MS)) {
-                lastMs = agrees ? wallMs : 0;
-                batch.put(key, new Encoder().number(lastMs));
+    private void recall(long wallMs, long offsetMs) {
+        int[] left = {MOST_RECALLED};
+        batch.scan(key(), key().tau(Tau.stamp(Tau.clockAt(wallMs + TOLERANCE_MS), 0)), (_, note) -> {
+            Decoder in = new Decoder(note);
+            if (in.number() < wallMs + TOLERANCE_MS) {
+                agree(in.flag(), offsetMs);
             }
-        }
+            return --left[0] > 0;
+        });
+    }
+
+    void note(Tau stamp, boolean isOwn, long wallMs) {
+        batch.put(key().tau(stamp), new Encoder().number(wallMs).flag(isOwn));
+        latest = Tau.max(latest, stamp);
     }
 }

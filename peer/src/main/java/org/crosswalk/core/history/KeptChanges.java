@@ -96,9 +96,9 @@ public final class KeptChanges {
     }
 
     /** A change shows at this time of day. {@code now} is after all that is stored. */
-    void date(Tau stamp, boolean isOwn, Tau now, long wallMs) {
-        if (dates.needsNote(stamp, isOwn, now, wallMs)) {
-            dates.note(stamp, wallMs);
+    void date(Tau stamp, boolean isOwn, Tau now, long wallMs, long steadyMs) {
+        if (dates.needsNote(stamp, isOwn, now, wallMs, steadyMs)) {
+            dates.note(stamp, isOwn, wallMs);
             addUnlogged(
                     now,
                     NO_ROW.write(new Encoder()).tau(stamp),
@@ -149,7 +149,7 @@ public final class KeptChanges {
         while (in.hasMore()) {
             RowName row = RowName.read(in);
             if (row.equals(NO_ROW)) {
-                dates.restore(in.tau(), in.flag(), in.number());
+                dates.note(in.tau(), in.flag(), in.number());
             } else {
                 put(row, in.list(() -> Kept.read(in)));
             }

@@ -35,6 +35,7 @@ public final class LossFinder implements StepObserver {
     private final BooleanSupplier hasReaders;
     private final LongSupplier clock;
     private final LongSupplier wallMs;
+    private final LongSupplier steadyMs;
 
     private Listings listings = new Listings();
     /** No transaction that shows is later. */
@@ -50,11 +51,17 @@ public final class LossFinder implements StepObserver {
     private Set<Tau> freedEchoes = new HashSet<>();
 
     /** The clock gives the time of day, or that of the latest stamp if that is later. */
-    public LossFinder(HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock, LongSupplier wallMs) {
+    public LossFinder(
+            HistorySources sources,
+            BooleanSupplier hasReaders,
+            LongSupplier clock,
+            LongSupplier wallMs,
+            LongSupplier steadyMs) {
         this.sources = sources;
         this.hasReaders = hasReaders;
         this.clock = clock;
         this.wallMs = wallMs;
+        this.steadyMs = steadyMs;
         visibility = sources.visibility();
         latestShown = Tau.stamp(clock.getAsLong(), Tau.EDITIONS);
     }
@@ -179,8 +186,8 @@ public final class LossFinder implements StepObserver {
         }
         // The time of day is not known before the first turn.
         if (wallMs.getAsLong() > 0 && hasReaders.getAsBoolean()) {
-            newStamps.forEach(stamp ->
-                    sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, wallMs.getAsLong()));
+            newStamps.forEach(stamp -> sources.kept()
+                    .date(stamp, stamp.origin() == sources.plan().self, now, wallMs.getAsLong(), steadyMs.getAsLong()));
         }
     }
 
