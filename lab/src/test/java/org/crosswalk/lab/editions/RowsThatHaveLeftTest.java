@@ -8,6 +8,7 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That a row has once met a laptop's rights does not let a laptop change it. */
 class RowsThatHaveLeftTest {
@@ -235,6 +236,18 @@ class RowsThatHaveLeftTest {
 
         assertThat(net.refused()).hasSize(1);
         assertThat(net.rows("north", "exam")).endsWith("4 ada L4 A");
+    }
+
+    @Test
+    @ExpectedToFail("a filter that rejects the student takes back the corrections that it had let through")
+    void itsOwnExamKeepsItsRegradeWhenItsOwnStudentLeaves() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "write student where faculty = 'Law'");
+        net.edit("pad", "put student bo Law Bo", "put exam 3 bo L1 F");
+        net.edit("north", "set exam 3 grade A");
+
+        net.edit("north", "set student bo faculty Art");
+
+        assertThat(net.rows("pad", "exam")).endsWith("3 bo L1 A");
     }
 
     @Test
