@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real peers, each with a heap that is smaller than the rows which one piece of its work touches. */
 class SmallHeapTest {
@@ -54,8 +53,7 @@ class SmallHeapTest {
         load("north", SHEETS * SHEET, SHEET, id -> put("north", "exam", id, "autumn", text(ESSAY, id)));
         awaitHolds(SHEETS);
 
-        south().kill();
-        fleet.start(List.of("south"));
+        restartSouth();
         awaitHolds(SHEETS);
 
         commit("north", List.of(put("north", "term", "autumn")));
@@ -125,7 +123,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("a step that has a fault is tried with all its rows in the heap")
     void aSheetThatLandsOnRowsWithLongTextsIsHeld() throws IOException {
         start(EXAMS, EXAMS.replace("term TEXT", "term TEXT CHECK (term <> 'never')"), COPY.replace(", essay: e", ""));
         load("north", 400, 400, id -> put("north", "exam", id, "autumn"));
@@ -138,6 +135,32 @@ class SmallHeapTest {
             return south().api().held(10).stream()
                     .anyMatch(hold -> hold.reason().equals("check"));
         });
+
+        load("south", 400, 5, id -> update("south", id, 2, "withdrawn"));
+        restartSouth();
+        awaitHolds(1);
+
+        commit("south", List.of(update("south", 7, 1, "summer")));
+        awaitAtSouth("SELECT count(*) FROM exam WHERE term = 'spring'", 399);
+    }
+
+    @Test
+    void aHeldSheetHasAFaultInEachOfItsRowsWithLongTexts() throws IOException {
+        start(
+                EXAMS + TERMS,
+                TERMS + EXAMS.replace("term TEXT", "term TEXT REFERENCES term"),
+                COPY.replace(", essay: e", "") + " mapping terms: north.term(name: n) -> south.term(name: n).");
+        load("north", 400, 400, id -> put("north", "exam", id));
+        awaitAtSouth("SELECT count(*) FROM exam", 400);
+        load("south", 400, 5, id -> update("south", id, 2, text(400_000, id)));
+
+        load("north", 400, 400, id -> update("north", id, 1, "spring"));
+        awaitHolds(1);
+        restartSouth();
+        awaitHolds(1);
+
+        commit("north", List.of(put("north", "term", "spring")));
+        awaitAtSouth("SELECT count(*) FROM exam WHERE term = 'spring' AND essay LIKE id || ' Ada%'", 400);
     }
 
     private void start(String north, String south, String mappings) throws IOException {
@@ -161,6 +184,11 @@ class SmallHeapTest {
 
     private Machine south() {
         return fleet.machine("south");
+    }
+
+    private void restartSouth() throws IOException {
+        south().kill();
+        fleet.start(List.of("south"));
     }
 
     /** Its apostrophe makes each character take two bytes of the heap. */

@@ -63,14 +63,18 @@ public record ChangedByUpgrade(Batch batch) {
     /** Whether one of these writes, which are being shown, is of such a wave. */
     public boolean takeAnyOf(List<PendingWrite> writes) {
         boolean isAny = false;
-        long last = batch.counter(LAST_WAVE);
         for (PendingWrite write : writes) {
-            if (write.wave().clock() <= last && batch.get(key(WAVES).tau(write.wave())) != null) {
+            if (concerns(write)) {
                 batch.delete(key(WAVES).tau(write.wave()));
                 isAny = true;
             }
         }
         return isAny;
+    }
+
+    public boolean concerns(PendingWrite write) {
+        return write.wave().clock() <= batch.counter(LAST_WAVE)
+                && batch.get(key(WAVES).tau(write.wave())) != null;
     }
 
     public void add(String table, Value @Nullable [] before, Value @Nullable [] after) {

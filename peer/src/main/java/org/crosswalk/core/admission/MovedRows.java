@@ -4,12 +4,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -18,11 +20,11 @@ import org.crosswalk.model.value.Value;
 /** A row comes to a new key with its latest values. Where a held update has given one, readers see the value that this replaced under the old key. */
 public record MovedRows(Rows rows, Visibility visibility) {
     /** Lists the rows that a held transaction updates by their births, if any of them can have moved since. */
-    public void index(Tau txn, List<Part> parts) {
-        if (rows.needing(txn).stream().anyMatch(row -> rows.hasMoves(row.rel))) {
+    public void index(Tau txn, List<Part> parts, Function<Key, Row> reader) {
+        if (rows.needing(txn).stream().map(reader).anyMatch(row -> rows.hasMoves(row.rel))) {
             parts.stream()
                     .flatMap(part -> part.rows().stream())
-                    .map(rows::get)
+                    .map(reader)
                     .forEach(row -> row.events.stream()
                             .filter(event -> event.txn.equals(txn) && event.kind == State.CHANGE)
                             .forEach(event -> rows.index(row, row.rel.byBirth, entry(event))));

@@ -58,21 +58,43 @@ public final class Steps {
         return parts.newDraft();
     }
 
-    public void add(SortedSet<Tau> transactions, List<Step.Change> changes) {
-        if (meta.isRecovering) {
-            return;
+    /** The changes of the next step. They go to the disk as they come, once they are too heavy for one record. */
+    public final class Changes {
+        private final List<Step.Change> inHeap = new ArrayList<>();
+        private StepParts.@Nullable Draft draft;
+        private long weight;
+        private long size;
+
+        public void add(Step.Change change) {
+            size++;
+            if (meta.isRecovering) {
+                return;
+            }
+            inHeap.add(change);
+            weight += change.weight();
+            if (weight > MOST_WEIGHT) {
+                draft = draft == null ? newDraft() : draft;
+                for (Step.Change each : inHeap) {
+                    draft.replace(plan.rel(each.table().name()), each.key(), null, new StepParts.Entry(each, 0, 0));
+                }
+                inHeap.clear();
+            }
         }
-        Step step = new Step(
-                meta.lastStep + 1, transactions.stream().map(plan::name).toList(), changes);
-        if (step.weight() > MOST_WEIGHT) {
-            StepParts.Draft draft = newDraft();
-            changes.forEach(change -> draft.replace(
-                    plan.rel(change.table().name()), change.key(), null, new StepParts.Entry(change, 0, 0)));
-            add(transactions, draft);
-        } else {
+
+        public long size() {
+            return size;
+        }
+    }
+
+    public void add(SortedSet<Tau> transactions, Changes all) {
+        if (all.draft != null) {
+            add(transactions, all.draft);
+        } else if (!meta.isRecovering) {
+            List<Step.Change> changes = all.inHeap;
             Encoder out = new Encoder(32 + 64 * changes.size());
             batch.put(key(++meta.lastStep), codec.write(changes, codec.writeNames(transactions, out)));
-            fresh.add(step);
+            fresh.add(new Step(
+                    meta.lastStep, transactions.stream().map(plan::name).toList(), changes));
             lastWithMoves = changes.stream().anyMatch(Steps::isMove) ? meta.lastStep : lastWithMoves;
         }
     }

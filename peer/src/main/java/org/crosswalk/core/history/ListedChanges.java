@@ -5,7 +5,9 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.model.value.Content;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -16,24 +18,31 @@ final class ListedChanges extends AbstractIterator<ListedChange> {
     private final List<Value> key;
     private final NavigableMap<Tau, Kept> kept;
     private final PastRows past;
+    private final Function<Value, Content> keeper;
     private PastRows.Moment moment;
     private @Nullable List<Value> byEvents;
     private @Nullable List<Value> listed;
 
     ListedChanges(HistorySources sources, RowName row, Tau from) {
+        this(sources, row, from, value -> value);
+    }
+
+    private ListedChanges(HistorySources sources, RowName row, Tau from, Function<Value, Content> keeper) {
+        this.keeper = keeper;
         rel = sources.plan().rels.get(row.table());
         key = row.key();
         kept = sources.kept().of(row, from);
         Tau start = Tau.min(from, nextKept());
         past = new PastRows(sources, start);
         moment = past.before(start);
-        listed = byEvents = moment.row(rel, key);
+        listed = byEvents = moment.row(rel, key, keeper);
     }
 
-    /** Those that change something, from just this place on. */
-    static NavigableMap<Tau, ListedChange> all(HistorySources sources, RowName row, Tau from) {
+    /** Those that change something, from just this place on. The keeper gives what they have in the place of each value. */
+    static NavigableMap<Tau, ListedChange> all(
+            HistorySources sources, RowName row, Tau from, Function<Value, Content> keeper) {
         NavigableMap<Tau, ListedChange> all = new TreeMap<>();
-        new ListedChanges(sources, row, from).forEachRemaining(change -> {
+        new ListedChanges(sources, row, from, keeper).forEachRemaining(change -> {
             if (change.isChange() && change.at().isAtLeast(from)) {
                 all.put(change.at(), change);
             }
@@ -60,7 +69,7 @@ final class ListedChanges extends AbstractIterator<ListedChange> {
             return endOfData();
         }
         moment = past.after(at);
-        ListedChange ofEvents = new ListedChange(at, at, byEvents, moment.row(rel, key));
+        ListedChange ofEvents = new ListedChange(at, at, byEvents, moment.row(rel, key, keeper));
         byEvents = ofEvents.after();
         ListedChange change = switch (kept.remove(at)) {
             case null -> ofEvents;

@@ -28,6 +28,12 @@ final class Listings {
 
     private final Map<RowName, Listing> byRow = new LinkedHashMap<>();
 
+    private final ListedTexts texts;
+
+    Listings(ListedTexts texts) {
+        this.texts = texts;
+    }
+
     boolean isEmpty() {
         return byRow.isEmpty();
     }
@@ -38,7 +44,8 @@ final class Listings {
             Listing listing = byRow.computeIfAbsent(row, _ -> new Listing());
             if (from.isBefore(listing.from)) {
                 listing.changes.putAll(Maps.filterKeys(
-                        ListedChanges.all(sources, row, from).headMap(listing.from), at -> !leftOut.contains(at)));
+                        ListedChanges.all(sources, row, from, texts::keep).headMap(listing.from),
+                        at -> !leftOut.contains(at)));
                 listing.from = from;
                 listing.cause = cause;
             }
@@ -50,7 +57,7 @@ final class Listings {
         byRow.forEach((row, listing) -> {
             Table table = sources.plan().rels.get(row.table()).table;
             listing.changes.replaceAll((_, change) -> change.fitTo(table));
-            NavigableMap<Tau, ListedChange> told = ListedChanges.all(sources, row, listing.from);
+            NavigableMap<Tau, ListedChange> told = ListedChanges.all(sources, row, listing.from, value -> value);
             List<ListedChange> lost = listing.changes.values().stream()
                     .filter(old -> !(told.get(old.at()) instanceof ListedChange other
                             && other.fitTo(table).tells(old)))

@@ -19,7 +19,6 @@ import org.crosswalk.core.admission.holds.StepObserver;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
-import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
@@ -37,7 +36,8 @@ public final class LossFinder implements StepObserver {
     private final LongSupplier wallMs;
     private final LongSupplier steadyMs;
 
-    private Listings listings = new Listings();
+    private final ListedTexts texts;
+    private Listings listings;
     /** No transaction that shows is later. */
     private Tau latestShown;
 
@@ -63,6 +63,8 @@ public final class LossFinder implements StepObserver {
         this.wallMs = wallMs;
         this.steadyMs = steadyMs;
         visibility = sources.visibility();
+        texts = new ListedTexts(sources.rows().batch);
+        listings = new Listings(texts);
         latestShown = Tau.stamp(clock.getAsLong(), Tau.EDITIONS);
     }
 
@@ -108,7 +110,7 @@ public final class LossFinder implements StepObserver {
     }
 
     @Override
-    public void beforeHolding(Tau txn, boolean isHeld, Stream<Key> items, RelatedRows related) {
+    public void beforeHolding(Tau txn, boolean isHeld, Stream<Row> items, RelatedRows related) {
         boolean freesEcho = !isHeld && !visibility.isHeld(txn) && !freed.contains(txn);
         if (freesEcho) {
             freedEchoes.add(txn);
@@ -123,15 +125,13 @@ public final class LossFinder implements StepObserver {
         }
         Tau edition = sources.plan().network.since();
         Tau cause = !uncovered.isEmpty() ? uncovered.getLast().wave() : isHeld && edition.isSome() ? edition : txn;
-        items.map(sources.rows()::get)
-                .forEach(item -> item.events.stream()
-                        .filter(event -> event.txn.equals(txn)
-                                && !newSerials.contains(event.born)
-                                && visibility.shows(event) == isHeld)
-                        .map(event -> event.tau.txn())
-                        .findFirst()
-                        .or(() -> Optional.of(txn).filter(_ -> keepsLater(item, txn)))
-                        .ifPresent(from -> list(item, related, from, isHeld || freesEcho, cause, unseenIn(item))));
+        items.forEach(item -> item.events.stream()
+                .filter(event ->
+                        event.txn.equals(txn) && !newSerials.contains(event.born) && visibility.shows(event) == isHeld)
+                .map(event -> event.tau.txn())
+                .findFirst()
+                .or(() -> Optional.of(txn).filter(_ -> keepsLater(item, txn)))
+                .ifPresent(from -> list(item, related, from, isHeld || freesEcho, cause, unseenIn(item))));
     }
 
     /** The transactions that show there only since this step began. */
@@ -193,7 +193,8 @@ public final class LossFinder implements StepObserver {
 
     @Override
     public void ended() {
-        listings = listings.isEmpty() ? listings : new Listings();
+        listings = listings.isEmpty() ? listings : new Listings(texts);
+        texts.clear();
         newSerials = newSerials.isEmpty() ? newSerials : new HashSet<>();
         freed = freed.isEmpty() ? freed : new HashSet<>();
         freedEchoes = freedEchoes.isEmpty() ? freedEchoes : new HashSet<>();

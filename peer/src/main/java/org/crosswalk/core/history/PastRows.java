@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
@@ -106,6 +107,11 @@ final class PastRows {
         /** Null unless one showed under just this key. */
         @Nullable
         List<Value> row(Rel rel, List<Value> key) {
+            return row(rel, key, value -> value);
+        }
+
+        @Nullable
+        List<Value> row(Rel rel, List<Value> key, Function<Value, Content> keeper) {
             Image image = tables.row(rel, key);
             if (image == null || !image.at(rel.key).equals(key)) {
                 return null;
@@ -113,7 +119,8 @@ final class PastRows {
             // A row's whole history may be listed, so its stored texts stay out of the heap.
             List<Content> contents = new ArrayList<>(rel.width);
             for (int c = 0; c < rel.width; c++) {
-                contents.add(image.winner(c).content() instanceof StoredText text ? text : image.values()[c]);
+                contents.add(
+                        image.winner(c).content() instanceof StoredText text ? text : keeper.apply(image.values()[c]));
             }
             return Lists.transform(contents, Content::read);
         }

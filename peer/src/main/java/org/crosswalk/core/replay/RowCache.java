@@ -78,6 +78,20 @@ final class RowCache {
         }
     }
 
+    /** Of the newest so many. */
+    void dropUnchanged(int count) {
+        ArrayDeque<Row> changed = new ArrayDeque<>();
+        for (int left = count; left > 0; left--) {
+            Row row = fresh.removeLast();
+            if (row.isDirty) {
+                changed.addFirst(row);
+            } else {
+                drop(row);
+            }
+        }
+        fresh.addAll(changed);
+    }
+
     Collection<Row> rows() {
         return all.values();
     }

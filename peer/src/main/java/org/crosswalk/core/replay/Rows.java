@@ -111,10 +111,10 @@ public final class Rows {
         }
     }
 
-    public List<Row> needing(Tau txn) {
-        List<Row> all = new ArrayList<>();
+    public List<Key> needing(Tau txn) {
+        List<Key> all = new ArrayList<>();
         Encoder prefix = Space.NEED.key().tau(txn);
-        batch.forEach(prefix, (key, _) -> all.add(get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))));
+        batch.forEach(prefix, (key, _) -> all.add(new Key(Arrays.copyOfRange(key, prefix.size(), key.length))));
         return all;
     }
 
@@ -340,6 +340,15 @@ public final class Rows {
         if (!keepsSome.getAsBoolean() && cache.bytes() > 16 * PAGE_BYTES) {
             cache.dropNewest(inHand() - before);
         }
+    }
+
+    public boolean isInHand(Key id) {
+        return cache.get(id) != null;
+    }
+
+    /** Those leave the heap that have come since it had so many, with no trim in between, unless they are still to be written. */
+    public void dropAllBut(int oldest) {
+        cache.dropUnchanged(inHand() - oldest);
     }
 
     /** Writes each changed row once. */

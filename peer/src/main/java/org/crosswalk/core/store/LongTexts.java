@@ -42,6 +42,10 @@ public final class LongTexts {
         return new StoredText(this, in.bytes(), in.fixed32());
     }
 
+    public StoredText store(Value text) {
+        return new StoredText(this, keep(text), text.hashCode());
+    }
+
     private byte[] keep(Value text) {
         byte[] record = new Encoder().value(text).toBytes();
         byte[] digest = Hashing.sha256().hashBytes(record).asBytes();

@@ -40,7 +40,7 @@ record Checks(
     }
 
     FaultFinder finder(FaultFinder.Purpose purpose) {
-        return new FaultFinder(plan, rows, visibility, constraints, blame, purpose);
+        return new FaultFinder(plan, rows, visibility, constraints, blame, purpose, trial::makeRoom);
     }
 
     /** Of every kind, and without their culprits. */
@@ -66,9 +66,11 @@ record Checks(
 
     /** Notes the trial's rows that collide, or are listed as if they did. */
     void noteCollisions(PreparedStep prepared) {
-        trial.rows().stream()
-                .filter(item -> collisions.concern(item.row))
-                .forEach(item -> prepared.mayCollide().add(item.row.id));
+        trial.forEachRow(row -> {
+            if (collisions.concern(row)) {
+                prepared.mayCollide().add(row.id);
+            }
+        });
     }
 
     /** Ends a trial of some parts that has only been a preparation. */

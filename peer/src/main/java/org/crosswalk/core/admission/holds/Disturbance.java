@@ -34,11 +34,13 @@ final class Disturbance {
     private final Visibility visibility;
     private final Constraints constraints;
     private final StandingHolds standing;
+    private final Runnable betweenRows;
 
-    Disturbance(Visibility visibility, Constraints constraints, StandingHolds standing) {
+    Disturbance(Visibility visibility, Constraints constraints, StandingHolds standing, Runnable betweenRows) {
         this.visibility = visibility;
         this.constraints = constraints;
         this.standing = standing;
+        this.betweenRows = betweenRows;
     }
 
     /** The transactions whose matches of a claim it has been told of. */
@@ -94,8 +96,9 @@ final class Disturbance {
 
     /** A transaction that follows a hold, as all do under {@code strict_order}, is held untried. Yet its match may be what that hold lacks. */
     private void disturbThoseHeldFor(TrialRow item) {
-        standing.disturbReaders(Footprint.slot(item.row.id));
-        for (Reference reference : constraints.of(item.row.rel).children()) {
+        betweenRows.run();
+        standing.disturbReaders(Footprint.slot(item.id()));
+        for (Reference reference : constraints.of(item.rel()).children()) {
             if (!reference.parent().access().isKey()) {
                 item.allStates().forEach(state -> disturbReaders(reference.parent(), state));
             }
@@ -103,10 +106,11 @@ final class Disturbance {
     }
 
     void disturbFor(TrialRow item, Value @Nullable [] was) {
-        standing.disturbWriters(Footprint.slot(item.row.id));
-        visibility.matches().missingClaims(item.row).forEach(standing::disturbReaders);
-        disturbForGhosts(item.row);
-        Rules rules = constraints.of(item.row.rel);
+        betweenRows.run();
+        standing.disturbWriters(Footprint.slot(item.id()));
+        visibility.matches().missingClaims(item.row()).forEach(standing::disturbReaders);
+        disturbForGhosts(item.row());
+        Rules rules = constraints.of(item.rel());
         for (Columns columns : rules.all()) {
             if (columns.differ(was, item.now())) {
                 disturbReaders(columns, was);

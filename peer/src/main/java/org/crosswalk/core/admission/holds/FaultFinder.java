@@ -53,14 +53,23 @@ final class FaultFinder {
     private final Constraints constraints;
     private final Blame blame;
     private final Purpose purpose;
+    private final Runnable betweenRows;
 
-    FaultFinder(Plan plan, Rows rows, Visibility visibility, Constraints constraints, Blame blame, Purpose purpose) {
+    FaultFinder(
+            Plan plan,
+            Rows rows,
+            Visibility visibility,
+            Constraints constraints,
+            Blame blame,
+            Purpose purpose,
+            Runnable betweenRows) {
         this.plan = plan;
         this.rows = rows;
         this.visibility = visibility;
         this.constraints = constraints;
         this.blame = blame;
         this.purpose = purpose;
+        this.betweenRows = betweenRows;
     }
 
     /** The faults of the first kind that there are. */
@@ -75,11 +84,12 @@ final class FaultFinder {
     }
 
     void find(Fault.Kind kind, TrialRow item, List<Fault> faults) {
+        betweenRows.run();
         Value[] sound = purpose == Purpose.LIFT ? item.previous() : item.sound();
         switch (kind) {
             case FOLLOWS -> {
                 if (item.follower.isSome()) {
-                    faults.add(Fault.follower(item.row, item.follower));
+                    faults.add(Fault.follower(item.id(), item.follower));
                 }
             }
             case ALONE -> findFlaw(item, sound, faults);
@@ -117,9 +127,9 @@ final class FaultFinder {
     }
 
     private void findFlaw(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
-        Row row = item.row;
-        if (item.now() instanceof Value[] now
-                && !Arrays.equals(now, sound)
+        Row row = item.row();
+        if (!Arrays.equals(item.now(), sound)
+                && item.wholeNow(visibility) instanceof Value[] now
                 && Constraints.flaw(
                                 row.rel.table, now, column -> new UnsentColumns(plan, row.rel.table).has(now, column))
                         instanceof Flaw flaw) {
@@ -133,14 +143,14 @@ final class FaultFinder {
     }
 
     private void findClashes(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
-        for (Columns unique : constraints.of(item.row.rel).uniques()) {
+        for (Columns unique : constraints.of(item.rel()).uniques()) {
             if (unique.differ(sound, item.now()) && unique.of(item.now()) instanceof Value[] values) {
                 List<Row> rivals = constraints.having(unique, values, Integer.MAX_VALUE);
                 if (rivals.size() == 2
                         && isRace(() -> rivals.stream().map(rival -> blame.claimant(rival, unique.columns())))) {
-                    item.leaveToHolds(item.row);
+                    item.leaveToHolds(item.row());
                 } else if (rivals.size() > 1) {
-                    faults.add(clash(unique, values, rivals, item.row));
+                    faults.add(clash(unique, values, rivals, item.row()));
                 }
             }
         }
@@ -173,10 +183,10 @@ final class FaultFinder {
 
     /** A row has no id, since another has the one that it was given. */
     private void findTakenId(TrialRow item, List<Fault> faults) {
-        if (!(item.now() instanceof Value[] now) || !plan.owners.contains(item.row.rel)) {
+        if (!(item.now() instanceof Value[] now) || !plan.owners.contains(item.rel())) {
             return;
         }
-        Value id = now[item.row.rel.key[0]];
+        Value id = now[item.rel().key[0]];
         if (Unknown.canBeBound(id)
                 && visibility.tables().binding.clash(id) instanceof Binding.Clash(Rel rel, Value rival, boolean isFault)
                 && isFault) {
@@ -184,7 +194,7 @@ final class FaultFinder {
             faults.add(new Fault(
                     "unique",
                     "another row of " + rel.table.title() + " has the id that was filled in",
-                    item.row,
+                    item.row(),
                     culprit(() -> blame.weaker(
                             rel,
                             blame.filler(id),
@@ -194,30 +204,30 @@ final class FaultFinder {
     }
 
     private void findMissingParents(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
-        for (Reference reference : constraints.of(item.row.rel).parents()) {
+        for (Reference reference : constraints.of(item.rel()).parents()) {
             if (reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
                     && !constraints.exists(
-                            reference.parent(), values, parent -> !isFormerOwner(parent, item.row, reference))) {
+                            reference.parent(), values, parent -> !isFormerOwner(parent, item.row(), reference))) {
                 if (constraints.exists(reference.parent(), values, _ -> true)) {
-                    faults.add(wrongParent(item.row, reference, values));
-                } else if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row, reference))
+                    faults.add(wrongParent(item.row(), reference, values));
+                } else if ((purpose == Purpose.REFUSE_UNDO && willGetParent(item.row(), reference))
                         || isLostInARace(reference.parent(), values)) {
-                    item.leaveToHolds(item.row);
+                    item.leaveToHolds(item.row());
                 } else {
-                    faults.add(missingParent(item.row, reference, values, true));
+                    faults.add(missingParent(item.row(), reference, values, true));
                 }
             }
         }
     }
 
     private void findLeftChildren(TrialRow item, Value @Nullable [] was, List<Fault> faults) {
-        for (Reference reference : constraints.of(item.row.rel).children()) {
+        for (Reference reference : constraints.of(item.rel()).children()) {
             if (reference.parent().differ(was, item.now())
                     && reference.parent().of(was) instanceof Value[] values
                     && !constraints.exists(reference.parent(), values, _ -> true)) {
                 for (Row child : constraints.having(reference.child(), values, Integer.MAX_VALUE)) {
-                    if (purpose == Purpose.REFUSE_UNLESS_RACE || (purpose.isOwn() && isOnlyEcho(child, item.row))) {
+                    if (purpose == Purpose.REFUSE_UNLESS_RACE || (purpose.isOwn() && isOnlyEcho(child, item.row()))) {
                         item.leaveToHolds(child);
                     } else {
                         faults.add(missingParent(child, reference, values, false));
@@ -229,23 +239,23 @@ final class FaultFinder {
 
     /** A newcomer's exam may have the key of the former owner's, and so change no reference. */
     private void findMergedChild(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
-        for (Reference reference : constraints.of(item.row.rel).parents()) {
+        for (Reference reference : constraints.of(item.rel()).parents()) {
             if (visibility.hasHolds()
                     && item.isWritten
                     && !reference.child().differ(sound, item.now())
                     && reference.child().of(item.now()) instanceof Value[] values
                     && constraints.exists(
-                            reference.parent(), values, parent -> isFormerOwner(parent, item.row, reference))) {
-                faults.add(wrongParent(item.row, reference, values));
+                            reference.parent(), values, parent -> isFormerOwner(parent, item.row(), reference))) {
+                faults.add(wrongParent(item.row(), reference, values));
             }
         }
     }
 
     private void findOthersChildren(TrialRow item, List<Fault> faults) {
-        for (Reference reference : constraints.of(item.row.rel).children()) {
-            if (reference.parent().of(item.now()) instanceof Value[] values && hasHiddenSuccessor(item.row)) {
+        for (Reference reference : constraints.of(item.rel()).children()) {
+            if (reference.parent().of(item.now()) instanceof Value[] values && hasHiddenSuccessor(item.row())) {
                 constraints.having(reference.child(), values, Integer.MAX_VALUE).stream()
-                        .filter(child -> isFormerOwner(item.row, child, reference))
+                        .filter(child -> isFormerOwner(item.row(), child, reference))
                         .forEach(child -> faults.add(wrongParent(child, reference, values)));
             }
         }

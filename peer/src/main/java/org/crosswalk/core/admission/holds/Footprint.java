@@ -52,7 +52,7 @@ record Footprint(Set<Long> reads, Set<Long> writes) {
     /** Adds a row with all the values that it has had in the trial. */
     void add(TrialRow item, Rules rules) {
         addNeeds(item, rules);
-        writes.add(slot(item.row.id));
+        writes.add(slot(item.id()));
         List<Value @Nullable []> states = item.allStates();
         for (Value[] state : states) {
 

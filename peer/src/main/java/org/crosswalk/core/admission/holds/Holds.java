@@ -1,5 +1,6 @@
 package org.crosswalk.core.admission.holds;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -115,14 +116,27 @@ public final class Holds {
 
     /** Shows these writes in one step, less what must be held. */
     public void show(List<PendingWrite> writes) {
-        if (!largeSteps.concern(writes) && trial.uncoverWithin(writes, limits.rowsOfLargeWave())) {
+        if (!largeSteps.concern(writes) && uncoverWithin(writes, limits.rowsOfLargeWave())) {
             settle(writes);
         } else if (largeSteps.finish(writes) instanceof PreparedStep prepared) {
             take(prepared, writes, List.of());
         } else {
+            boundTrial(writes);
             trial.uncover(writes);
             settle(writes);
         }
+    }
+
+    /** The list of what an upgrade has changed needs the whole former rows. */
+    private void boundTrial(List<PendingWrite> writes) {
+        if (!Iterables.any(writes, new ChangedByUpgrade(batch)::concerns)) {
+            trial.keepWithin(limits.bytesOfTrial());
+        }
+    }
+
+    private boolean uncoverWithin(List<PendingWrite> writes, long weight) {
+        boundTrial(writes);
+        return trial.uncoverWithin(writes, weight);
     }
 
     /** If a wave is large, does a turn's worth of what showing its writes will take. Returns whether more may be left. */
@@ -138,7 +152,7 @@ public final class Holds {
         }
         rows.forgetViews();
         prepared.holdsToTry().forEach(standing::disturb);
-        faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
+        takeUntested(faulty);
         trial.observer.uncovered(writes);
         stepMaker.publish(writes, settlement.settle(List.of(), withinAStep()), prepared);
         trial.observer.shown();
@@ -148,6 +162,11 @@ public final class Holds {
             collisions.review(rows.get(item));
             rows.trim();
         }
+    }
+
+    private void takeUntested(List<Key> items) {
+        boundTrial(List.of());
+        items.forEach(id -> trial.lookAgain(trial.read(id)).isUntested = true);
     }
 
     /** Tries an own transaction on a branch of the rows. One at a time, which is then shown or dropped. */
@@ -244,7 +263,7 @@ public final class Holds {
 
     /** Tests these rows again, and settles their faults in one step. */
     public void holdWhatBreaks(List<Key> faulty) {
-        faulty.forEach(id -> trial.lookAgain(rows.get(id)).isUntested = true);
+        takeUntested(faulty);
         settle(List.of());
     }
 
@@ -255,9 +274,9 @@ public final class Holds {
         List<TrialRow> items = trial.refresh();
         for (TrialRow item : items) {
             placeholders += StepMaker.placeholders(item.now());
-            collisions.review(item.row);
+            collisions.review(item.row());
         }
-        checks.allFaults(items).forEach(fault -> faulty.add(fault.row().id));
+        checks.allFaults(items).forEach(fault -> faulty.add(fault.row()));
         trial.end();
         rows.trim();
         return placeholders;
@@ -283,6 +302,7 @@ public final class Holds {
     }
 
     private void decide(List<PendingWrite> writes) {
+        boundTrial(writes);
         trial.observer.uncovered(writes);
         settlement.decide(writes, writes.isEmpty() ? () -> {} : withinAStep());
     }
@@ -294,10 +314,10 @@ public final class Holds {
             StepMaker.forEachChange(
                     trial,
                     (address, before, after) ->
-                            list.add(address.rel().table.name(), RowAddress.values(before), RowAddress.values(after)));
+                            list.add(address.rel().table.name(), ShownRow.valuesOf(before), ShownRow.valuesOf(after)));
         }
         trial.observer.shown();
-        trial.rows().forEach(item -> collisions.review(item.row));
+        trial.forEachRow(collisions::review);
         largeSteps.noteOtherStep(trial.rows());
         trial.end();
     }

@@ -17,7 +17,6 @@ import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Preview;
 import org.crosswalk.core.admission.StepParts;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class LargeStep {
     /** What an address has in the draft, and what it would show. */
     private record Outlook(
-            StepParts.@Nullable Entry drafted, @Nullable Image row) {}
+            StepParts.@Nullable Entry drafted, @Nullable ShownRow row) {}
 
     /** An item with more events is looked at once for all the writes that are added together. */
     private static final int FEW_EVENTS = 16;
@@ -98,8 +97,8 @@ final class LargeStep {
     void noteOtherStep(Collection<TrialRow> items) {
         othersRows += items.size();
         for (TrialRow item : items) {
-            if (!touched.containsKey(item.row.id)) {
-                touched.put(item.row.id, item.before);
+            if (!touched.containsKey(item.id())) {
+                touched.put(item.id(), item.before);
             }
         }
     }
@@ -189,11 +188,11 @@ final class LargeStep {
         visibility.with(preview, () -> {
             trial.refresh();
             trial.observer.shown();
-            Map<RowAddress, Image> known = byAddress(item -> item.imageNow);
+            Map<RowAddress, ShownRow> known = byAddress(item -> item.shownNow);
             List<TrialRow> toCheck = new ArrayList<>(trial.rows());
             for (TrialRow item : trial.rows()) {
                 item.isUntested = checksAll;
-                addFormer(item, touched.get(item.row.id), toCheck);
+                addFormer(item, touched.get(item.id()), toCheck);
                 for (RowAddress address : addresses(item)) {
                     StepParts.Entry drafted = prepared.draft().get(address.rel(), address.key());
                     outlooks.put(address, new Outlook(drafted, rowAt(address, known)));
@@ -203,10 +202,10 @@ final class LargeStep {
                     }
                 }
             }
-            checks.allFaults(toCheck).forEach(fault -> faulty.add(fault.row().id));
+            checks.allFaults(toCheck).forEach(fault -> faulty.add(fault.row()));
             checks.noteCollisions(prepared);
         });
-        Map<RowAddress, Image> known = byAddress(item -> item.imageBefore);
+        Map<RowAddress, ShownRow> known = byAddress(item -> item.shownBefore);
         outlooks.forEach(
                 (address, outlook) -> prepared.set(address, outlook.drafted, rowAt(address, known), outlook.row));
         checks.conclude(pieces, prepared);
@@ -217,29 +216,29 @@ final class LargeStep {
     /** Children may have been checked against a row that the item would then have shown. */
     private static void addFormer(TrialRow item, Value @Nullable [] former, List<TrialRow> toCheck) {
         if (former != null && !Arrays.equals(former, item.now())) {
-            TrialRow gone = new TrialRow(item.row, former);
+            TrialRow gone = new TrialRow(item.row(), former);
             gone.see(null);
             toCheck.add(gone);
         }
     }
 
-    private Map<RowAddress, Image> byAddress(Function<TrialRow, @Nullable Image> shown) {
-        Map<RowAddress, Image> known = new HashMap<>();
+    private Map<RowAddress, ShownRow> byAddress(Function<TrialRow, @Nullable ShownRow> shown) {
+        Map<RowAddress, ShownRow> known = new HashMap<>();
         for (TrialRow item : trial.rows()) {
-            if (shown.apply(item) instanceof Image row) {
-                known.put(RowAddress.of(item.row.rel, row.values()), row);
+            if (shown.apply(item) instanceof ShownRow row) {
+                known.put(RowAddress.of(item.rel(), row.values()), row);
             }
         }
         return known;
     }
 
-    private @Nullable Image rowAt(RowAddress address, Map<RowAddress, Image> known) {
-        return known.get(address) instanceof Image row ? row : address.find(visibility);
+    private @Nullable ShownRow rowAt(RowAddress address, Map<RowAddress, ShownRow> known) {
+        return known.get(address) instanceof ShownRow row ? row : address.find(visibility);
     }
 
     /** All under which the item shows, would show, or has been seen to do either. */
     private List<RowAddress> addresses(TrialRow item) {
-        Row row = item.row;
+        Row row = item.row();
         if (row.rel.isBindings()) {
             return List.of();
         }

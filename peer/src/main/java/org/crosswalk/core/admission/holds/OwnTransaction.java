@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record OwnTransaction(Tau stamp, boolean orHold, Trial trial, StandingHolds standing) {
     Outcome.@Nullable Refused refusal(Function<FaultFinder.Purpose, FaultFinder> finders) {
         boolean isUndo = trial.rows().stream()
-                .anyMatch(item -> events(item.row, State.UNDO).findAny().isPresent());
+                .anyMatch(item -> events(item.row(), State.UNDO).findAny().isPresent());
         List<Fault> faults = finders.apply(
                         isUndo
                                 ? FaultFinder.Purpose.REFUSE_UNDO
@@ -36,8 +36,8 @@ record OwnTransaction(Tau stamp, boolean orHold, Trial trial, StandingHolds stan
         Predicate<Tau> isCorrected =
                 held -> tried.computeIfAbsent(held, _ -> canBeLifted(held, finders.apply(FaultFinder.Purpose.LIFT)));
         for (TrialRow item : standing.isEmpty() ? List.<TrialRow>of() : List.copyOf(trial.rows())) {
-            for (Event edit : events(item.row, State.EDIT).toList()) {
-                if (refusalOfEdit(item.row, edit.body.birth(), isCorrected) instanceof Outcome.Refused refusal) {
+            for (Event edit : events(item.row(), State.EDIT).toList()) {
+                if (refusalOfEdit(item.row(), edit.body.birth(), isCorrected) instanceof Outcome.Refused refusal) {
                     return refusal;
                 }
             }

@@ -23,12 +23,12 @@ record PassedKeyFinder(
         Rows rows, Visibility visibility, Constraints constraints, Blame blame, FaultFinder.Purpose purpose) {
     void find(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
         List<Fault> found = new ArrayList<>(0);
-        for (Reference reference : constraints.of(item.row.rel).parents()) {
+        for (Reference reference : constraints.of(item.rel()).parents()) {
             if (item.now() != null && (item.isWritten || reference.child().differ(sound, item.now()))) {
-                test(item.row, reference, found);
+                test(item.row(), reference, found);
             }
         }
-        for (Reference reference : constraints.of(item.row.rel).children()) {
+        for (Reference reference : constraints.of(item.rel()).children()) {
             if (reference.parent().of(item.now()) instanceof Value[] values
                     && mayHaveTakenOver(item, sound, reference)) {
                 constraints
@@ -37,7 +37,7 @@ record PassedKeyFinder(
             }
         }
         if (purpose == FaultFinder.Purpose.REFUSE_UNLESS_RACE) {
-            found.forEach(fault -> item.leaveToHolds(fault.row()));
+            found.forEach(fault -> item.leaveToHolds(rows.get(fault.row())));
         } else {
             faults.addAll(found);
         }
@@ -45,11 +45,11 @@ record PassedKeyFinder(
 
     /** Another row may have the same values, so those do not tell. */
     private static boolean mayHaveTakenOver(TrialRow parent, Value @Nullable [] sound, Reference reference) {
-        boolean isSame = parent.imageBefore instanceof Image was
-                && parent.imageNow instanceof Image is
-                && was.life().birth().equals(is.life().birth());
+        boolean isSame = parent.shownBefore instanceof ShownRow was
+                && parent.shownNow instanceof ShownRow is
+                && was.birth.equals(is.birth);
         return ((!isSame || (parent.isWritten && !parent.isChanged()))
-                        && parent.row.state().lives(parent.row.rel).size() > 1)
+                        && parent.row().state().lives(parent.rel()).size() > 1)
                 || (!reference.parent().access().isKey() && reference.parent().differ(sound, parent.now()));
     }
 

@@ -1,16 +1,12 @@
 package org.crosswalk.core.admission.holds;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.StepParts;
-import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Key;
-import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +52,19 @@ final class PreparedStep {
     }
 
     /** In place of what the draft has there, the step takes an address from one row to another. Null is no row. */
-    void set(RowAddress address, StepParts.@Nullable Entry drafted, @Nullable Image before, @Nullable Image after) {
+    void set(
+            RowAddress address,
+            StepParts.@Nullable Entry drafted,
+            @Nullable ShownRow before,
+            @Nullable ShownRow after) {
         int more = StepMaker.placeholders(after) - StepMaker.placeholders(before);
         long hashBefore = hash(before);
-        boolean isChange = hash(after) != hashBefore || RowAddress.isPassedOn(before, after);
+        boolean isChange = hash(after) != hashBefore || ShownRow.isPassedOn(before, after);
         replace(address, drafted, new StepParts.Entry(address.change(before, after), hashBefore, more), isChange);
     }
 
     /** The same after what the draft has there. */
-    void append(RowAddress address, @Nullable Image before, @Nullable Image after) {
+    void append(RowAddress address, @Nullable ShownRow before, @Nullable ShownRow after) {
         if (draft.get(address.rel(), address.key()) instanceof StepParts.Entry drafted) {
             int more = drafted.morePlaceholders() + StepMaker.placeholders(after) - StepMaker.placeholders(before);
             Step.Change first = drafted.change();
@@ -88,9 +88,7 @@ final class PreparedStep {
         morePlaceholders += entry.morePlaceholders() - (drafted == null ? 0 : drafted.morePlaceholders());
     }
 
-    private static long hash(@Nullable Image row) {
-        return row == null
-                ? 0
-                : Rel.hash(new Encoder().tuple(Arrays.asList(row.values())).toBytes());
+    private static long hash(@Nullable ShownRow row) {
+        return row == null ? 0 : row.hash();
     }
 }

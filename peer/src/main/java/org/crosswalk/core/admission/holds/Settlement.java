@@ -154,14 +154,14 @@ final class Settlement {
         PriorityQueue<Fault> next =
                 new PriorityQueue<>(Comparator.comparing((Fault fault) -> visibility.isRemote(fault.culprit()))
                         .thenComparing(Fault::culprit)
-                        .thenComparing(fault -> fault.row().id.bytes(), Arrays::compare));
+                        .thenComparing(fault -> fault.row().bytes(), Arrays::compare));
         next.addAll(faults);
         while (next.poll() instanceof Fault fault) {
-            if (trial.take(fault.row()).follower.equals(fault.culprit())) {
+            if (trial.take(trial.read(fault.row())).follower.equals(fault.culprit())) {
                 hold(new ArrayList<>(List.of(fault)));
                 trial.refresh().stream()
                         .filter(item -> item.follower.isSome())
-                        .forEach(item -> next.add(Fault.follower(item.row, item.follower)));
+                        .forEach(item -> next.add(Fault.follower(item.id(), item.follower)));
             }
         }
     }
@@ -187,7 +187,8 @@ final class Settlement {
     }
 
     /** A standing hold may hide a writer of this row who would be the culprit instead. */
-    private void weigh(Row row) {
+    private void weigh(Key id) {
+        Row row = trial.read(id);
         standing.disturbWriters(Footprint.slot(row.id));
         standing.disturbReaders(Footprint.matchesSlot(row.id));
         visibility.matches().missingClaims(row).forEach(standing::disturbReaders);
@@ -261,10 +262,12 @@ final class Settlement {
             ofNeedless.stream().filter(footprint::writesInto).toList().forEach(footprint::addAll);
             // Which of its own faults a later one is found to have would depend on when it came.
             Fault fault = isBehind ? Fault.overtaker(faults.getFirst().row(), writer) : faults.getFirst();
+            Row faulty = trial.read(fault.row());
             standing.add(
                     writer,
                     fault,
-                    fault.row().key.stream()
+                    faulty.rel,
+                    faulty.key.stream()
                             .map(visibility.tables().binding::resolve)
                             .toList(),
                     footprint);
@@ -277,7 +280,7 @@ final class Settlement {
         Set<Key> gathered = new HashSet<>();
         for (Part part : trial.parts(writer)) {
             part.rows().stream()
-                    .map(rows::get)
+                    .map(trial::read)
                     .filter(row -> row.segments > 0
                             || row.events.isEmpty()
                             || row.events.stream().anyMatch(event -> event.body.canBeHeld()))
@@ -285,22 +288,22 @@ final class Settlement {
             part.counts().forEach(count -> addMatches(count, faults, footprint, gathered));
         }
         for (Fault fault : faults) {
-            if (!gathered.contains(fault.row().id)) {
-                add(fault.row(), footprint);
+            if (!gathered.contains(fault.row())) {
+                add(trial.read(fault.row()), footprint);
             }
-            fault.weighed().forEach(row -> footprint.reads().add(Footprint.slot(row.id)));
+            fault.weighed().forEach(id -> footprint.reads().add(Footprint.slot(id)));
         }
-        rows.needing(writer).forEach(row -> footprint.writes().add(Footprint.slot(row.id)));
+        rows.needing(writer).forEach(id -> footprint.writes().add(Footprint.slot(id)));
         return footprint;
     }
 
     /** Further matches only read their row, or all holds of one course would be one. If it is at fault, it is added to {@code gathered}. */
     private void addMatches(Part.Count count, List<Fault> faults, Footprint footprint, Set<Key> gathered) {
-        Row row = rows.get(count.row());
+        Row row = trial.read(count.row());
         List<Row> spellings = related.spellings(row);
         boolean adds = count.more() > 0 && !row.rel.isBindings();
         boolean isAtFault =
-                adds && faults.stream().anyMatch(fault -> fault.row().id.equals(row.id));
+                adds && faults.stream().anyMatch(fault -> fault.row().equals(row.id));
         footprint.reads().add(isAtFault ? count.tally() : Footprint.matchesSlot(row.id));
         if (isAtFault) {
             gathered.add(row.id);
@@ -317,7 +320,8 @@ final class Settlement {
 
     private void addWithRelated(Row row, Footprint footprint) {
         add(row, footprint);
-        related.forEach(row, new HashSet<>(), other -> add(other, footprint));
+        related.mentioning(row, new HashSet<>()).forEach(id -> add(trial.read(id), footprint));
+        related.forEachMerged(rows.get(row.id), other -> add(other, footprint));
     }
 
     private void add(Row row, Footprint footprint) {

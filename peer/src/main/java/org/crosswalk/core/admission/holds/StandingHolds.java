@@ -13,6 +13,7 @@ import org.crosswalk.core.admission.KeyFilter;
 import org.crosswalk.core.admission.LargeScan;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -99,15 +100,12 @@ final class StandingHolds {
         return firstOfOrigin.getOrDefault(origin, Tau.NEVER);
     }
 
-    void add(Tau writer, Fault fault, List<Value> shownKey, Footprint footprint) {
+    void add(Tau writer, Fault fault, Rel rel, List<Value> shownKey, Footprint footprint) {
         Encoder out = new Encoder();
         footprint.write(out);
         batch.put(
                 key(writer),
-                out.text(fault.reason())
-                        .text(fault.message())
-                        .number(fault.row().rel.index)
-                        .values(shownKey));
+                out.text(fault.reason()).text(fault.message()).number(rel.index).values(shownKey));
         forEachEntry(writer, footprint, entry -> batch.put(entry, Batch.NOTHING));
         note(writer, footprint);
         onAdd.accept(writer);

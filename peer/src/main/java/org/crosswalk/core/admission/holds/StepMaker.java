@@ -1,7 +1,7 @@
 package org.crosswalk.core.admission.holds;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,10 +16,8 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
-import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +42,7 @@ final class StepMaker {
 
     void publish(List<PendingWrite> writes, Collection<Tau> lifted) {
         SortedSet<Tau> named = names(writes, lifted, trial::hasChanged);
-        List<Step.Change> changes = new ArrayList<>();
+        Steps.Changes changes = steps.new Changes();
         forEachChange(trial, (address, before, after) -> {
             changes.add(address.change(before, after));
             meta.placeholders += placeholders(after) - placeholders(before);
@@ -109,33 +107,34 @@ final class StepMaker {
     }
 
     interface ChangeVisitor {
-        void visit(RowAddress address, @Nullable Image before, @Nullable Image after);
+        void visit(RowAddress address, @Nullable ShownRow before, @Nullable ShownRow after);
     }
 
     static void forEachChange(Trial trial, ChangeVisitor visitor) {
-        Map<RowAddress, Image> before = new HashMap<>();
-        Map<RowAddress, @Nullable Image> after = new LinkedHashMap<>();
+        Map<RowAddress, ShownRow> before = new HashMap<>();
+        Map<RowAddress, @Nullable TrialRow> after = new LinkedHashMap<>();
         for (TrialRow item : trial.rows()) {
-            boolean isChanged = item.isChanged() || RowAddress.isPassedOn(item.imageBefore, item.imageNow);
-            if (isChanged && item.imageBefore instanceof Image row) {
-                RowAddress address = RowAddress.of(item.row.rel, row.values());
-                before.put(address, row);
+            boolean isChanged = item.isChanged() || ShownRow.isPassedOn(item.shownBefore, item.shownNow);
+            if (isChanged && item.before instanceof Value[] values) {
+                RowAddress address = RowAddress.of(item.rel(), values);
+                before.put(address, requireNonNull(item.shownBefore));
                 after.putIfAbsent(address, null);
             }
-            if (isChanged && item.imageNow instanceof Image row) {
-                after.put(RowAddress.of(item.row.rel, row.values()), row);
+            if (isChanged && item.now() instanceof Value[] values) {
+                after.put(RowAddress.of(item.rel(), values), item);
             }
         }
-        after.forEach((address, now) -> {
-            Image old = before.get(address);
-            if (!Arrays.equals(RowAddress.values(old), RowAddress.values(now)) || RowAddress.isPassedOn(old, now)) {
+        after.forEach((address, item) -> {
+            ShownRow old = before.get(address);
+            ShownRow now = item == null ? null : trial.shownAt(address, item);
+            if (!ShownRow.haveSameValues(old, now) || ShownRow.isPassedOn(old, now)) {
                 visitor.visit(address, old, now);
             }
         });
     }
 
-    static int placeholders(@Nullable Image row) {
-        return placeholders(RowAddress.values(row));
+    static int placeholders(@Nullable ShownRow row) {
+        return row == null ? 0 : row.placeholders;
     }
 
     static int placeholders(Value @Nullable [] row) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
-import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.value.Tau;
 
@@ -21,7 +20,7 @@ public interface StepObserver {
     default void uncovered(List<PendingWrite> writes) {}
 
     /** A transaction is about to be held or freed, perhaps only by way of trial. */
-    default void beforeHolding(Tau txn, boolean isHeld, Stream<Key> items, RelatedRows related) {}
+    default void beforeHolding(Tau txn, boolean isHeld, Stream<Row> items, RelatedRows related) {}
 
     /** The rows show as they will after the step. */
     default void shown() {}

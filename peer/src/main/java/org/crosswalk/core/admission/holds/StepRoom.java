@@ -1,8 +1,10 @@
 package org.crosswalk.core.admission.holds;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.crosswalk.core.admission.Part;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.model.value.Tau;
@@ -32,10 +34,11 @@ final class StepRoom {
                 break;
             }
             admitted.add(writer);
-            weight += trial.parts(writer).stream()
-                    .flatMap(Part::items)
-                    .mapToLong(id -> rows.get(id).weight())
-                    .sum();
+            Iterator<Key> items =
+                    trial.parts(writer).stream().flatMap(Part::items).iterator();
+            while (weight < WEIGHT && items.hasNext()) {
+                weight += rows.get(items.next()).weight();
+            }
         }
         return admitted;
     }

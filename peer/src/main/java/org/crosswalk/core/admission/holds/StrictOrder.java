@@ -66,7 +66,7 @@ final class StrictOrder {
             if (!visibility.isHeld(txn)) {
                 itemsWrittenBy(txn)
                         .min(Comparator.comparing(Key::bytes, Arrays::compare))
-                        .ifPresent(id -> faults.add(Fault.overtaker(rows.get(id), txn)));
+                        .ifPresent(id -> faults.add(Fault.overtaker(id, txn)));
             }
         }
         return faults;
@@ -82,7 +82,7 @@ final class StrictOrder {
         Map<Long, Integer> net =
                 counts.stream().collect(Collectors.toMap(Part.Count::tally, Part.Count::more, Integer::sum));
         return Stream.concat(
-                shown.stream().flatMap(part -> part.rows().stream()).filter(id -> showsEventOf(txn, rows.get(id))),
+                shown.stream().flatMap(part -> part.rows().stream()).filter(id -> showsEventOf(txn, trial.read(id))),
                 counts.stream()
                         .filter(count -> net.getOrDefault(count.tally(), 0) != 0)
                         .map(Part.Count::row));

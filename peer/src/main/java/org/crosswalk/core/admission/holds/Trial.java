@@ -54,6 +54,9 @@ final class Trial {
     private Disturbance disturbance;
     private long weight;
 
+    /** Without one, all its rows stay in the heap. */
+    private @Nullable TrialRoom room;
+
     /** Once it weighs so much, the items that only mention a placeholder are left out, and listed. */
     private long mostWeight = Long.MAX_VALUE;
 
@@ -75,7 +78,7 @@ final class Trial {
         this.related = related;
 
         this.standing = standing;
-        disturbance = new Disturbance(visibility, constraints, standing);
+        disturbance = new Disturbance(visibility, constraints, standing, this::makeRoom);
     }
 
     Collection<TrialRow> rows() {
@@ -101,15 +104,52 @@ final class Trial {
                 .anyMatch(id -> items.get(id) instanceof TrialRow item && (item.isChanged() || item.movesOthers));
     }
 
+    /** Until it ends, the rows that are read from now on leave the heap again whenever they have so many bytes. */
+    void keepWithin(long bytes) {
+        if (room == null) {
+            room = new TrialRoom(plan, rows, constraints, bytes);
+        }
+    }
+
+    /** After this, a row that has been read in the trial may be a mere copy: it must be neither changed nor taken in. */
+    void makeRoom() {
+        if (room != null) {
+            room.emptyIfFull();
+        }
+    }
+
+    /** The next of any number of rows. It {@linkplain #makeRoom makes room} first. */
+    Row read(Key id) {
+        makeRoom();
+        return rows.get(id);
+    }
+
+    void forEachRow(Consumer<Row> visitor) {
+        for (TrialRow item : items.values()) {
+            makeRoom();
+            visitor.accept(item.row());
+        }
+    }
+
+    /** What an item shows now, with its values. */
+    @Nullable
+    ShownRow shownAt(RowAddress address, TrialRow item) {
+        makeRoom();
+        return item.isLetGo() ? address.find(visibility) : item.shownNow;
+    }
+
     /** Takes a row in as it shows now. */
     TrialRow take(Row row) {
         TrialRow item = items.get(row.id);
         if (item == null) {
             item = new TrialRow(row, visibility.view(row));
-            item.imageBefore = row.shown;
-            item.imageNow = row.shown;
+            item.shownBefore = ShownRow.of(row.shown);
+            item.shownNow = item.shownBefore;
             items.put(row.id, item);
             weight += row.weight();
+            if (room != null) {
+                room.add(item);
+            }
         }
         return item;
     }
@@ -142,8 +182,9 @@ final class Trial {
     void end() {
         items = new LinkedHashMap<>();
         weight = 0;
+        room = null;
         stale = new LinkedHashSet<>();
-        disturbance = new Disturbance(visibility, constraints, standing);
+        disturbance = new Disturbance(visibility, constraints, standing, this::makeRoom);
         partsOf = new HashMap<>();
         rebound.clear();
         related.forget();
@@ -182,7 +223,7 @@ final class Trial {
     }
 
     void announce(LongPredicate isUncovered) {
-        items.values().forEach(item -> observer.beforeUncovering(item.row, isUncovered, related));
+        forEachRow(row -> observer.beforeUncovering(row, isUncovered, related));
     }
 
     void beforeUncovering(Part part) {
@@ -194,13 +235,18 @@ final class Trial {
     void setHeld(Collection<Tau> writers, boolean isHeld) {
         for (Tau writer : writers) {
             parts(writer).forEach(part -> touch(part, isHeld));
-            for (Row row : rows.needing(writer)) {
-                if (rows.reach(lookAgain(row).row, writer) || row.isUnpacked) {
+            for (Key id : rows.needing(writer)) {
+                Row row = lookAgain(read(id)).row();
+                if (rows.reach(row, writer) || row.isUnpacked) {
                     rows.changed(row);
                 }
             }
-            visibility.moved().index(writer, parts(writer));
-            observer.beforeHolding(writer.txn(), isHeld, parts(writer).stream().flatMap(Part::items), related);
+            visibility.moved().index(writer, parts(writer), this::read);
+            observer.beforeHolding(
+                    writer.txn(),
+                    isHeld,
+                    parts(writer).stream().flatMap(Part::items).map(this::read),
+                    related);
         }
         writers.forEach(writer -> visibility.setHeld(writer, isHeld, parts(writer)));
     }
@@ -220,9 +266,9 @@ final class Trial {
     /** Before a part is hidden or uncovered. Its archived events come back, since the readers' checkpoint depends on them. */
     private void touch(Part part, boolean isToBeHidden) {
         for (Key id : part.rows()) {
-            Row row = rows.get(id);
-            takeWithRelated(row);
-            take(row).isWritten = true;
+            TrialRow item = takeWithRelated(read(id));
+            item.isWritten = true;
+            Row row = item.row();
             standing.disturbReaders(Footprint.slot(id));
             standing.disturbReaders(Footprint.matchesSlot(id));
             if (rows.reach(row, part.txn()) || row.isUnpacked) {
@@ -230,7 +276,7 @@ final class Trial {
             }
         }
         for (Part.Count count : part.counts()) {
-            Row row = rows.get(count.row());
+            Row row = read(count.row());
             if (count.more() < 0
                     && !take(row).mayLoseLastMatch
                     && visibility.hasHolds()
@@ -239,16 +285,13 @@ final class Trial {
                 take(row).mayLoseLastMatch = true;
                 observer.beforeLastMatchEnds(row, wave, related);
             }
-            if (isOneMatchOfMany(part, count, row)) {
-                lookAgain(row);
-            } else {
-                takeWithRelated(row);
-            }
+            TrialRow counted = isOneMatchOfMany(part, count, row) ? lookAgain(row) : takeWithRelated(row);
             if (visibility.hasHolds()
                     && !row.rel.copies.isEmpty()
                     && visibility.matches().mayTip(count, isToBeHidden)) {
-                visibility.copies().of(row).forEach(this::takeWithRelated);
+                visibility.copies().of(row).forEach(copy -> takeWithRelated(read(copy.id)));
             }
+            row = counted.row();
             if (((row.shownBase != row.base || isToBeHidden) && rows.reach(row, part.txn())) || row.isUnpacked) {
                 rows.changed(row);
             }
@@ -276,7 +319,8 @@ final class Trial {
                 && !visibility.matches().mayTip(count, false);
     }
 
-    void takeWithRelated(Row row) {
+    /** It may {@linkplain #makeRoom make room}. */
+    TrialRow takeWithRelated(Row row) {
         TrialRow item = take(row);
         if (!item.hasRelated) {
             stale.add(item);
@@ -288,14 +332,15 @@ final class Trial {
             };
             for (Key id : related.mentioning(row, rebound)) {
                 if (weight < mostWeight || items.containsKey(id)) {
-                    taker.accept(rows.get(id));
+                    taker.accept(read(id));
                 } else {
                     leftOut.add(id);
                     item.movesOthers |= !id.equals(row.id);
                 }
             }
-            related.forEachMerged(row, taker);
+            related.forEachMerged(item.row(), taker);
         }
+        return item;
     }
 
     /** Looks at the stale rows again, and returns them. */
@@ -305,15 +350,18 @@ final class Trial {
         rebound.clear();
         for (TrialRow item : looked) {
             item.hasRelated = false;
-            visibility.forget(item.row);
+            if (!item.isLetGo() || rows.isInHand(item.id())) {
+                visibility.forget(item.row());
+            }
         }
         for (TrialRow item : looked) {
-            item.see(visibility.view(item.row));
-            item.imageNow = item.row.shown;
-            item.follower = visibility.hasHolds() ? HeldWith.first(item.row, visibility, plan.self) : Tau.NONE;
-            index(item.row);
-            visibility.copies().index(item.row);
-            noteHeldValues(item.row);
+            makeRoom();
+            Row row = item.row();
+            item.seeRow(visibility.view(row) == null ? null : row.shown);
+            item.follower = visibility.hasHolds() ? HeldWith.first(row, visibility, plan.self) : Tau.NONE;
+            index(row);
+            visibility.copies().index(row);
+            noteHeldValues(row);
             if (!standing.isEmpty() && !item.isOnlyGathered()) {
                 disturbance.disturbFor(item, item.previous());
             }
