@@ -127,16 +127,17 @@ class SmallHeapTest {
         start(EXAMS, EXAMS.replace("term TEXT", "term TEXT CHECK (term <> 'never')"), COPY.replace(", essay: e", ""));
         load("north", 400, 400, id -> put("north", "exam", id, "autumn"));
         awaitAtSouth("SELECT count(*) FROM exam", 400);
+        fleet.machine("north").api().setOffline(true);
+        load("north", 400, 400, id -> update("north", id, 1, id == 7 ? "never" : "spring"));
         load("south", 400, 5, id -> update("south", id, 2, text(400_000, id)));
 
-        load("north", 400, 400, id -> update("north", id, 1, id == 7 ? "never" : "spring"));
+        fleet.machine("north").api().setOffline(false);
         Patience.await("south holds it for its CHECK", PATIENCE, () -> {
             south().requireAlive();
             return south().api().held(10).stream()
                     .anyMatch(hold -> hold.reason().equals("check"));
         });
 
-        load("south", 400, 5, id -> update("south", id, 2, "withdrawn"));
         restartSouth();
         awaitHolds(1);
 
@@ -161,6 +162,20 @@ class SmallHeapTest {
 
         commit("north", List.of(put("north", "term", "spring")));
         awaitAtSouth("SELECT count(*) FROM exam WHERE term = 'spring' AND essay LIKE id || ' Ada%'", 400);
+    }
+
+    @Test
+    void aMappingWithinTheReceiverRepeatsALongText() throws IOException {
+        String terms = "CREATE TABLE term (name TEXT PRIMARY KEY, rules TEXT);";
+        start(terms, terms + EXAMS + "CREATE TABLE handout (exam INTEGER PRIMARY KEY, rules TEXT);", """
+                mapping terms: north.term(name: n, rules: r) -> south.term(name: n, rules: r).
+                mapping handouts: south.exam(id: i, term: n), south.term(name: n, rules: r) -> south.handout(exam: i, rules: r).
+                """);
+        load("south", SHEETS * SHEET, SHEET, id -> put("south", "exam", id, "autumn"));
+
+        commit("north", List.of(put("north", "term", "autumn", text(2 * ESSAY, 1))));
+
+        awaitAtSouth("SELECT count(*) FROM handout", SHEETS * SHEET);
     }
 
     private void start(String north, String south, String mappings) throws IOException {

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mapping within south repeats a course's syllabus in a handout for each of its exams. North's courses go to south, and its exams get seats there. */
 class OwnFanOutsTest {
@@ -61,13 +64,57 @@ class OwnFanOutsTest {
     }
 
     @Test
-    @ExpectedToFail("what a mapping within a peer makes of a neighbour's message is one write, whatever its size")
     void aNeighboursEditIsTakenInPieces() {
         String syllabus = "y".repeat(50_000);
         setSyllabus("north", syllabus);
 
         assertThatHandoutsHave(syllabus);
         assertThat(cluster.host("south").disk().largestWrite()).isLessThan(EXAMS / 2L * syllabus.length());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNeighboursEditShowsWholeThoughItsReceiverStopsAmidIt(int batches) {
+        String syllabus = "y".repeat(50_000);
+        Host south = cluster.host("south");
+        south.disk().failAfterWritesTo(Space.ROW, batches);
+        cluster.commit("north", null, List.of(update(at("north", "course"), 1, 1, syllabus)));
+        assertThat(cluster.runUntil(() -> !south.isUp(), 60_000)).isTrue();
+
+        south.disk().setRoom(Long.MAX_VALUE);
+        south.start();
+
+        assertThat(cluster.runUntil(() -> syllabusOfAllHandouts().equals(value(syllabus)), 120_000))
+                .isTrue();
+        cluster.runUntilQuiet();
+        assertThatHandoutsHave(syllabus);
+    }
+
+    @Test
+    void anOwnEditAmidANeighboursShowsNothingOfThat() {
+        String syllabus = "y".repeat(50_000);
+        Host south = cluster.host("south");
+        cluster.commit("north", null, List.of(update(at("north", "course"), 1, 1, syllabus)));
+        assertThat(cluster.runUntil(() -> south.disk().largestWrite() > 20 * syllabus.length(), 60_000))
+                .isTrue();
+        assertThat(syllabusOfAllHandouts()).isEqualTo(value("x"));
+
+        assertThat(cluster.commit(
+                        "south", null, List.of(new Edit.Delete(at("south", "exam"), List.of(value(EXAMS - 1))))))
+                .isInstanceOf(Outcome.Committed.class);
+
+        assertThat(cluster.runUntil(() -> syllabusOfAllHandouts().equals(value(syllabus)), 120_000))
+                .isTrue();
+        assertThat(south.tables().rows("handout")).hasSize(EXAMS - 1);
+    }
+
+    private Value syllabusOfAllHandouts() {
+        List<Value> all = cluster.host("south").tables().rows("handout").values().stream()
+                .map(row -> row.get(1))
+                .distinct()
+                .toList();
+        assertThat(all.size()).as("the syllabuses that handouts have").isOne();
+        return all.getFirst();
     }
 
     @Test

@@ -159,6 +159,11 @@ public final class Delivery {
         strain.took(ms);
     }
 
+    /** This turn reads no frame. So it gives up on no neighbour for its silence, and tells each that it is busy. */
+    public void noteDeaf() {
+        strain.noteDeaf();
+    }
+
     public void begin(long beginMs, long timeOfDayMs) {
         nowMs = beginMs;
         wallMs = timeOfDayMs;

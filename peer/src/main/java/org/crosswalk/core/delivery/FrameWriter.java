@@ -130,8 +130,11 @@ final class FrameWriter {
     /** Adds the link's frame, if one is due. Returns when its next heartbeat is. */
     long finish(Link link, long nowMs, List<Ready.Frame> frames) {
         boolean willAnswer = link.openDebts > 0 || outboxes.isSealingFor(link);
-        boolean owes =
-                willAnswer || link.taken > link.toldTaken || deposits.owesConfirmation(link) || !link.inbox.isEmpty();
+        boolean owes = willAnswer
+                || link.taken > link.toldTaken
+                || deposits.owesConfirmation(link)
+                || !link.inbox.isEmpty()
+                || strain.isDeaf();
         boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
                 || link.flow.owesEcho()
                 || (deposits.owesConfirmation(link) && !willAnswer);

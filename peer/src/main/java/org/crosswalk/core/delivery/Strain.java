@@ -13,6 +13,7 @@ final class Strain {
     private long excessMs;
     private long lastTurnMs;
     private long lateMs;
+    private boolean isDeaf;
     private long busyAtMs = Long.MIN_VALUE;
     private long awakeSinceMs = Long.MIN_VALUE;
 
@@ -23,6 +24,7 @@ final class Strain {
 
     /** A turn begins, which was planned for no later than {@code dueMs}. */
     void begin(long beginMs, long dueMs) {
+        isDeaf = false;
         excessMs = Math.clamp(excessMs - (beginMs - nowMs) / 2, 0, MOST_MS);
         lateMs = Math.max(lastTurnMs, beginMs - Math.max(dueMs, nowMs));
         if (beginMs - OVERSLEPT_MS > Math.max(dueMs, nowMs)) {
@@ -34,8 +36,18 @@ final class Strain {
         nowMs = beginMs;
     }
 
+    /** This turn reads no frame, since it goes on with the last one's work. To the neighbours that is one long turn. */
+    void noteDeaf() {
+        isDeaf = true;
+        awakeSinceMs = busyAtMs = nowMs;
+    }
+
+    boolean isDeaf() {
+        return isDeaf;
+    }
+
     boolean isBusy() {
-        return excessMs >= BUSY_MS;
+        return isDeaf || excessMs >= BUSY_MS;
     }
 
     /** By how much this turn may be later than it was wanted. */

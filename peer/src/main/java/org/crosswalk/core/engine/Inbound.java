@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
@@ -18,6 +20,7 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
+import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,11 @@ final class Inbound implements Delivery.Taker {
     /** The {@link Rows#bulkRead} at which this turn has no more room. */
     private long mostBulk;
 
+    /** The {@link Replay#steps} at which it has no more room for the mappings within this peer. */
+    private long mostSteps;
+
+    private final Deque<Job.Deriving> underived = new ArrayDeque<>();
+
     private final List<Taken> taken = new ArrayList<>();
 
     /** The waves that have got writes since their steps were last prepared. */
@@ -55,7 +63,11 @@ final class Inbound implements Delivery.Taker {
     boolean work() {
         core.budget.renew();
         mostBulk = core.rows.bulkRead() + core.limits.rowsOfLargeWave();
-        if (isAmidAMessage()) {
+        mostSteps = core.replay.steps() + core.limits.rowsOfLargeStep();
+        if (isDeriving()) {
+            deriveSome();
+            return true;
+        } else if (isAmidAMessage()) {
             goOn(unfinished.getFirst());
             return true;
         }
@@ -72,13 +84,57 @@ final class Inbound implements Delivery.Taker {
 
     /** Delivery counts such a message as here. So until it is, no frame may be read, nothing may show, and no recovery may end. */
     boolean isAmidAMessage() {
-        return !unfinished.isEmpty();
+        return !unfinished.isEmpty() || isDeriving();
+    }
+
+    /**
+     * Whether the mappings within this peer are behind its rows. Then no own transaction may run either: a speaker that it woke would say the
+     * message's news as part of that transaction, which shows at once.
+     */
+    boolean isDeriving() {
+        return !underived.isEmpty();
+    }
+
+    void resume(Job.Deriving job) {
+        underived.add(job);
     }
 
     /** After a start. */
     void resume(Job.Applying job) {
         address(job.link, job.message);
         unfinished.add(job);
+    }
+
+    /** Does a turn's worth of what the mappings within this peer are behind. */
+    void deriveSome() {
+        long until = core.replay.steps() + core.limits.rowsOfLargeWave();
+        while (isDeriving() && core.replay.steps() < until) {
+            Job.Deriving job = underived.getFirst();
+            Firing left = core.replay.newLocalFiring();
+            KeptParents none = new KeptParents(core, job.cause.wave(), List.of());
+            Stored stored = store(
+                    List.of(),
+                    job.firing.rests(),
+                    job.cause,
+                    none,
+                    filing -> core.replay.goOn(job.firing, filing, until, left));
+            deriveLater(left.restingOn(job.firing.rests()), job.cause);
+            sendOn(stored);
+            if (job.firing.isDone()) {
+                underived.remove().delete(core.batch);
+                core.delivery.outboxes.finish(job.cause.debt());
+            } else {
+                job.saveCursor(core.batch);
+            }
+        }
+    }
+
+    private void deriveLater(Firing left, Cause cause) {
+        if (!left.isDone()) {
+            core.delivery.outboxes.begin(cause.debt());
+            underived.add(new Job.Deriving(core.replay.nextSerial(), cause, left));
+            underived.getLast().save(core);
+        }
     }
 
     private void goOn(Job.Applying job) {
@@ -192,7 +248,8 @@ final class Inbound implements Delivery.Taker {
             var _ = core.rows.get(next.rel, core.plan.open(next.row));
         }
         if (end > done) {
-            stored.add(store(changes.subList(done, end), message.rests(), cause));
+            long until = Math.min(mostSteps, core.replay.steps() + core.limits.rowsOfLargeWave());
+            stored.add(store(changes.subList(done, end), message.rests(), cause, until));
         }
         return end;
     }
@@ -205,11 +262,35 @@ final class Inbound implements Delivery.Taker {
     }
 
     void apply(List<Change> changes, Collection<Tau> rests, Cause cause) {
-        sendOn(store(changes, rests, cause));
+        sendOn(store(changes, rests, cause, Long.MAX_VALUE));
+    }
+
+    /** What is kept of dropped rows is decided from the finished rows, and a recursion runs in the order of tau. So neither can stop at {@code until}. */
+    private Stored store(List<Change> changes, Collection<Tau> rests, Cause cause, long until) {
+        KeptParents parents =
+                new KeptParents(core, cause.wave(), core.meta.isRecovering || cause.isRepair() ? List.of() : changes);
+        boolean canStop = core.plan.hasLocalMappings
+                && !core.plan.atlas.recurses()
+                && (cause.flags() & Message.DROPS) == 0
+                && parents.isEmpty();
+        Firing left = core.replay.newLocalFiring();
+        Stored stored = store(
+                changes,
+                rests,
+                cause,
+                parents,
+                filing -> core.replay.apply(changes, filing, canStop ? until : Long.MAX_VALUE, left));
+        deriveLater(left.restingOn(rests), cause);
+        return stored;
     }
 
     /** All that a peer does while it recovers is part of its repair, and needs no turn to show. */
-    private Stored store(List<Change> changes, Collection<Tau> rests, Cause given) {
+    private Stored store(
+            List<Change> changes,
+            Collection<Tau> rests,
+            Cause given,
+            KeptParents parents,
+            Function<Supplier<Replay.Filing>, Firing> application) {
         boolean isRecovering = core.meta.isRecovering;
         Cause cause = !isRecovering
                 ? given
@@ -220,11 +301,9 @@ final class Inbound implements Delivery.Taker {
         Arrival.Kind kind =
                 isRecovering ? Arrival.Kind.SUPPLY : cause.isRepair() ? Arrival.Kind.REPAIR : Arrival.Kind.REMOTE;
         Arrival arrival = new Arrival(core.gate, core.replay, cause.wave(), kind, Message.via(cause.flags()));
-        KeptParents parents = new KeptParents(core, cause.wave(), kind == Arrival.Kind.REMOTE ? changes : List.of());
-        Firing firing = core.sparingKeptRows(
-                cause,
-                () -> KeptCorrections.during(
-                        core, cause.flags(), arrival, filing -> core.replay.apply(changes, filing)));
+
+        Firing firing =
+                core.sparingKeptRows(cause, () -> KeptCorrections.during(core, cause.flags(), arrival, application));
         KeptCorrections.keep(core, parents.toLog(), arrival, firing);
         arrival.restsOn(rests);
         if (kind == Arrival.Kind.REMOTE) {

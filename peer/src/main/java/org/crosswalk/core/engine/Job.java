@@ -10,6 +10,7 @@ import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Resend;
+import org.crosswalk.core.replay.Side;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -83,12 +84,23 @@ abstract sealed class Job {
         }
     }
 
+    /** Speakers within this peer that a message has woken, and that did not fit into its turn. {@link Inbound} runs them, before all else. */
+    static final class Deriving extends Job {
+        final Firing firing;
+
+        Deriving(long id, Cause cause, Firing firing) {
+            super(id, cause);
+            this.firing = firing;
+        }
+    }
+
     private static final int RECORD = 0;
     private static final int CURSOR = 1;
     private static final int RERUNNING = 0;
     private static final int RESENDING = 1;
     private static final int SWEEPING = 2;
     private static final int APPLYING = 3;
+    private static final int DERIVING = 4;
 
     private final long id;
     Cause cause;
@@ -112,6 +124,7 @@ abstract sealed class Job {
                 key(RECORD, id),
                 switch (this) {
                     case Rerunning job -> job.firing.write(out.octet(RERUNNING));
+                    case Deriving job -> job.firing.write(out.octet(DERIVING));
                     case Applying job ->
                         out.octet(APPLYING).number(job.link.peer).bytes(job.message.encode());
                     case Resending _ -> out.octet(RESENDING);
@@ -125,6 +138,7 @@ abstract sealed class Job {
                 key(CURSOR, id),
                 switch (this) {
                     case Rerunning job -> job.firing.writeCursor(new Encoder());
+                    case Deriving job -> job.firing.writeCursor(new Encoder());
                     case Resending job -> job.resend.write(new Encoder());
                     case Applying job -> new Encoder().number(job.done);
                     case Sweeping _ -> new Encoder();
@@ -152,7 +166,8 @@ abstract sealed class Job {
         }
         Decoder cursor = new Decoder(requireNonNull(core.batch.get(key(CURSOR, id))));
         return switch (in.octet()) {
-            case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, in, cursor));
+            case RERUNNING -> new Rerunning(id, cause, Firing.read(core.replay, Side.REMOTE, in, cursor));
+            case DERIVING -> new Deriving(id, cause, Firing.read(core.replay, Side.LOCAL, in, cursor));
             case RESENDING -> new Resending(core, id, cause, Resend.read(core.replay, cursor));
             case APPLYING ->
                 new Applying(

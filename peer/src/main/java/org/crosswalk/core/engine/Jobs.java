@@ -62,13 +62,15 @@ final class Jobs {
             outboxes.begin(job.cause.debt());
             if (job instanceof Job.Applying applying) {
                 core.inbound.resume(applying);
+            } else if (job instanceof Job.Deriving deriving) {
+                core.inbound.resume(deriving);
             } else {
                 enqueue(job);
             }
         }
     }
 
-    /** Runs the speakers that so many changes have woken. It does the first slice at once. */
+    /** Runs the speakers that so many changes have woken. It does the first slice at once, unless the mappings within this peer are behind. */
     void fire(Firing firing, @Nullable Debt debt, int flags, Tau wave, int changes) {
         if (core.recovery.isSilent()) {
             return;
@@ -79,7 +81,8 @@ final class Jobs {
             return;
         }
         outboxes.begin(debt);
-        if (runSlice(firing, cause, stepsAtFirst(changes)).deepestRewrite() > 0) {
+        boolean mustWait = core.inbound.isDeriving() && !firing.isDone();
+        if (!mustWait && runSlice(firing, cause, stepsAtFirst(changes)).deepestRewrite() > 0) {
             pacing.noteRewrite(cause);
         }
         if (!firing.isDone()) {
@@ -206,7 +209,7 @@ final class Jobs {
                 resending.lastQueued = resending.inventory.link().lastQueued();
                 yield isDone;
             }
-            case Job.Applying _ -> throw new IllegalStateException("a message is not among these jobs");
+            case Job.Applying _, Job.Deriving _ -> throw new IllegalStateException("a message is not among these jobs");
             case Job.Sweeping sweeping -> sweepSome(sweeping.sweep, job.cause);
         };
     }

@@ -58,6 +58,10 @@ final class KeptParents {
                 edition);
     }
 
+    boolean isEmpty() {
+        return parents.isEmpty();
+    }
+
     /** Afterwards: a start and an end for each that has gone without a trace. */
     List<Change> toLog() {
         List<Change> changes = new ArrayList<>(0);

@@ -192,11 +192,15 @@ public final class PeerEngine implements Engine {
         startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
         long timeMs = nowMs - startMs;
         boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
-        boolean isForClients = precedence.isForClients(timeMs, submissions.hasSmallDue(core), isBusy);
+        boolean isForClients =
+                precedence.isForClients(timeMs, submissions.hasSmallDue(core) && !core.inbound.isDeriving(), isBusy);
+        if (core.inbound.isAmidAMessage()) {
+            core.delivery.noteDeaf();
+        }
         mustSync |= core.inbound.isAmidAMessage() || (!isForClients && readInputs(timeMs, wallMs));
 
         List<Ready.Answer> answers = new ArrayList<>();
-        if (!hasEntered && !isForClients) {
+        if (!hasEntered && !isForClients && !core.inbound.isDeriving()) {
             submissions.advanceLarge(core, answers);
         }
         hasEntered = false;
@@ -216,11 +220,13 @@ public final class PeerEngine implements Engine {
             core.recovery.firstRead().serveIfCaughtUp();
         }
         isBusy |= core.inbound.prepareSteps();
-        submissions.commitSmall(core, answers);
+        if (!core.inbound.isDeriving()) {
+            submissions.commitSmall(core, answers);
+        }
         if (!answers.isEmpty()) {
             core.show();
         }
-        isBusy |= core.holds.tryMore();
+        isBusy |= !core.inbound.isDeriving() && core.holds.tryMore();
         isBusy |= isBetweenMessages && core.rechecking.work(timeMs);
         isBusy |= core.steps.sweep();
         hasWorked |= core.history.logSome();
@@ -335,6 +341,9 @@ public final class PeerEngine implements Engine {
 
     /** Between turns: runs an own transaction that has been acknowledged already. Its stamp is after all that are logged. */
     public void enter(Tau stamp, List<Change> changes, @Nullable Memo memo) {
+        while (core.inbound.isDeriving()) {
+            core.inbound.deriveSome();
+        }
         core.commits.enter(stamp, changes, memo);
         hasEntered = true;
     }

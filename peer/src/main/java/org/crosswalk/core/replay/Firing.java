@@ -79,6 +79,10 @@ public final class Firing {
         return this;
     }
 
+    public Set<Tau> rests() {
+        return inherited;
+    }
+
     /** Whether it is another's {@link Slice#afterLull}. */
     public boolean followsLull() {
         return followsLull;
@@ -266,6 +270,8 @@ public final class Firing {
             replay.steps += change.weight() - 1;
             if (side == Side.LOCAL) {
                 slice.send(peer, change.at(change.landing(replay.plan), Change.OWN_RULES, change.edit));
+                // A heavy row that it lands on counts towards this slice.
+                var _ = replay.rows.get(change.rel, replay.plan.open(change.row));
             } else if (replay.resends.get(peer) instanceof Resend resend && resend.willRepeat(speaker)) {
                 slice.spare(peer, change);
             } else {
@@ -301,8 +307,8 @@ public final class Firing {
     }
 
     /** It then wakes the readers of all tables, and no longer waits for a lull. Either only costs work. */
-    public static Firing read(Replay replay, Decoder in, Decoder cursor) {
-        Firing firing = new Firing(replay, Side.REMOTE);
+    public static Firing read(Replay replay, Side side, Decoder in, Decoder cursor) {
+        Firing firing = new Firing(replay, side);
         for (int left = in.count(); left > 0; left--) {
             firing.wake(new Key(in.bytes()), in.tau(), in.integer());
         }

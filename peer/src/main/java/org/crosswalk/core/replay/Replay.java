@@ -113,6 +113,14 @@ public final class Replay {
 
     /** Returns the work that is left: the rules that lead to other peers. */
     public Firing apply(List<Change> arrived, Supplier<Filing> filings) {
+        return apply(arrived, filings, Long.MAX_VALUE, newLocalFiring());
+    }
+
+    /**
+     * The same, but once {@link #steps} has reached {@code until}, it adds the speakers within this peer to {@code left} and does not run them.
+     * All that has been said is applied. Until they have run, the rows are not what the mappings make of them.
+     */
+    public Firing apply(List<Change> arrived, Supplier<Filing> filings, long until, Firing left) {
         began = serial;
         touched.clear();
         Set<Long> first = new LinkedHashSet<>();
@@ -131,13 +139,29 @@ public final class Replay {
             Firing local = new Firing(this, Side.LOCAL);
             round.forEach((row, edit) -> wake(row, edit, local, remote, first));
             screen.applied(changes);
-            Slice said = local.run(Integer.MAX_VALUE, Bounds.NONE);
+            Slice said = local.run(stepsUntil(until), Bounds.NONE);
+            left.absorb(local);
             changes = said.changes().getOrDefault(plan.self, List.of());
             changes = plan.atlas.recurses() ? earliest(changes, waiting) : changes;
             filing.restsOn(said.rests(plan.self));
         }
         remote.beginWith(first);
         return remote;
+    }
+
+    public Firing newLocalFiring() {
+        return new Firing(this, Side.LOCAL);
+    }
+
+    /** Does some of what an application has left, and may leave more. */
+    public Firing goOn(Firing local, Supplier<Filing> filings, long until, Firing left) {
+        Slice said = local.run(stepsUntil(until), Bounds.NONE);
+        filings.get().restsOn(said.rests(plan.self));
+        return apply(said.changes().getOrDefault(plan.self, List.of()), filings, until, left);
+    }
+
+    private int stepsUntil(long until) {
+        return Math.clamp(until - steps(), 0, Integer.MAX_VALUE);
     }
 
     /** Has these rows' speakers say their whole timelines to other peers. */

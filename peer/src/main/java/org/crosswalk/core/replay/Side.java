@@ -1,7 +1,7 @@
 package org.crosswalk.core.replay;
 
 /** Each item has two speakers, with a timeline each. */
-enum Side {
+public enum Side {
     /** For the rules that lead to its own peer. */
     LOCAL(0),
     /** For the rules that lead to other peers. */

@@ -35,6 +35,8 @@ public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice, int c
 
     /** The trial of a step lets go of its rows whenever they have so many bytes. Reading them again is dear, so it uses the heap that there is. */
     public long bytesOfTrial() {
-        return rowsPerSlice < USUAL.rowsPerSlice ? 256L * rowsOfLargeStep() : Runtime.getRuntime().maxMemory() / 10;
+        return rowsPerSlice < USUAL.rowsPerSlice
+                ? 256L * rowsOfLargeStep()
+                : Runtime.getRuntime().maxMemory() / 10;
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class TrialRoom {
     private static final long BYTES_BESIDE_A_RECORD = 1_024;
 
-private final Plan plan;
+    private final Plan plan;
     private final Rows rows;
     private final Constraints constraints;
     private final long mostBytes;
@@ -46,10 +46,10 @@ private final Plan plan;
     }
 
     private long bytesInHand() {
-return rows.bytesInHand() + BYTES_BESIDE_A_RECORD * rows.inHand();
-}
+        return rows.bytesInHand() + BYTES_BESIDE_A_RECORD * rows.inHand();
+    }
 
-void add(TrialRow item) {
+    void add(TrialRow item) {
         inHand.add(item);
     }
 
