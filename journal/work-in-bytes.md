@@ -21,8 +21,7 @@ At first every row over 2 kB counted. Much edited rows are that large, and two s
 
 ## What is still in the heap at once
 
-- A step with a fault, and all holds of an origin under `strict_order`.
-- A fan-out within a peer.
+- Some of a step with a fault, and some fan-outs within a peer: see [there](trials-and-fan-outs-in-a-bounded-heap.md).
 - A past of millions of small changes, or one whose long texts must all be sent again. Sayings that format 11 stored keep their texts until they are written anew.
 - The history that is kept when a popular placeholder's real id is withdrawn late.
 

@@ -1,4 +1,4 @@
-# One message can change too much within a peer (open)
+# One message could change too much within a peer
 
 **Found by** trying other shapes of the long text that fanned out. A mapping within south repeats a syllabus in 2,000 rows, and north sets it to 1 MB. South ran out of memory, and again after a restart.
 Likewise, real ids for 500 courses with 600,000 exams had not shown after eight minutes.
@@ -21,4 +21,6 @@ or a verdict is revised. A peer that runs out of memory there gets through with 
 **Why it was taken back.** A test run of the fixes let titles fan out to 15,000 rows within a peer that was edited and killed meanwhile. In three runs of three that peer did not come to rest, and some reads lacked a row.
 With this change alone undone, it came to rest with no wrong read in 1,236. The fault in it was not found. That load is far commoner than a gigabyte.
 
-**Test.** `OwnFanOutsTest`, expected to fail for both.
+**Fix.** The speakers that do not fit into a turn are a job, and [nothing else runs](../trials-and-fan-outs-in-a-bounded-heap.md) until they have.
+
+**Test.** `OwnFanOutsTest`, also with a stop and an own edit amid it, and `SmallHeapTest.aMappingWithinTheReceiverRepeatsALongText`.
