@@ -79,6 +79,7 @@ class ReplayTest {
                 Decoder record = new Decoder(firing.write(new Encoder()).toBytes());
                 unfinished.add(Firing.read(
                         replay,
+                        Side.REMOTE,
                         record,
                         new Decoder(firing.writeCursor(new Encoder()).toBytes())));
             }
