@@ -54,7 +54,7 @@ final class Listings {
 
     /** Keeps what these sources no longer tell. Those rows catch up at {@code now}, which is after all that they have. */
     void keepWhatIsLost(HistorySources sources, Set<Tau> arrived, Tau now) {
-        byRow.forEach((row, listing) -> {
+        byRow.forEach((row, listing) -> sources.rows().glance(() -> {
             Table table = sources.plan().rels.get(row.table()).table;
             listing.changes.replaceAll((_, change) -> change.fitTo(table));
             NavigableMap<Tau, ListedChange> told = ListedChanges.all(sources, row, listing.from, value -> value);
@@ -69,7 +69,8 @@ final class Listings {
                         .orElse(listing.cause);
                 keep(sources.kept(), row, listing, lost, displacing(listing, told, lost), now);
             }
-        });
+            return false;
+        }));
     }
 
     /** Who has entered the values that its row has at that place by now, where they differ. They may have been typed under another key. */
