@@ -47,6 +47,8 @@ final class Uptake {
     /** What the first wave is to log. */
     private final List<Change> toLog = new ArrayList<>();
 
+    private boolean readsOtherRows;
+
     Uptake(Core core, Identity identity) {
         this.core = core;
         plan = core.plan;
@@ -87,6 +89,8 @@ final class Uptake {
     void keepHistory() {
         if (concern.rereads()) {
             core.history.reread(before);
+            // Before any hold is tried again, since those steps begin from the new reading.
+            readsOtherRows = !showsTheSame();
         }
     }
 
@@ -105,7 +109,7 @@ final class Uptake {
         if (before == plan) {
             return;
         }
-        boolean showsOtherRows = concern.widens() || (concern.rereads() && !showsTheSame());
+        boolean showsOtherRows = concern.widens() || readsOtherRows;
         if (showsOtherRows) {
             // Rows have changed without a step, so readers of the stream must read the tables again.
             core.meta.series += 2;
