@@ -18,5 +18,5 @@ A neighbour may only offer a value, and only if one of its mappings has ever cop
 Asking whether the column can hold placeholders would refuse honest frames: that depends on editions further up, which the receiver need not have. For the same reason a laptop checks no origins.
 
 ## Origins
-Not restored in full: only a campus checks them, and former chains count. Two neighbours need only the last edition that changed a mapping between them. So after an edition adds `east -> south`, north may lack it, and south's honest frames in east's name look like forged ones.
-A check would need either that such an edition stops every link downstream until it is applied there, or the sender's word that it has a later edition, which a dishonest one would give too.
+Not restored in full: only a campus checks them, and former chains count. After an edition adds `east -> south`, south's honest frames in east's name would look forged to a north that lacks it.
+So such an edition stops the links from south to other campuses until they have it too (`Numbering.noteLinksFrom`). Links to laptops go on, which is why those check no origins. It is not shown that former chains must count.

@@ -10,7 +10,7 @@
 But a laptop that is offline goes on drawing true stamps in the range that was passed, so its edits were dated before they were made. The notes also went with a lost disk.
 
 **Fix.** A note is for one transaction, whose stamp is ahead when it shows, and goes into the peer's log (`Dates`). Alone, that would let a slow clock date everybody's changes too early.
-So a clock counts only if it has agreed with the stamps in this run, and has kept up with the steady clock since. A restart amid the leap goes on dating.
+So a clock counts only if it has agreed with the stamps in this run, and has kept in step with the steady clock since. A restart amid the leap goes on dating.
 At first the time of the last agreement was stored instead. A tester then set a clock back by an hour after a quiet night, and had a regrade dated before it was made.
 
 **Cost.** Only while stamps are over a minute ahead: a record for each transaction that shows, and an entry of the log for each turn with one.

@@ -103,6 +103,17 @@ class TimesInHistoryTest {
     }
 
     @Test
+    void norOneThatHasLeaptLessFarThanTheOthers() {
+        startAndAgree();
+        cluster.host("north").skewClock(Duration.ofHours(12).toMillis());
+        cluster.host("south").skewClock(Duration.ofHours(11).toMillis());
+        Instant before = now().plus(Duration.ofHours(12));
+        enter("north", 2);
+
+        assertThat(timeAtSouth(2)).isAfterOrEqualTo(before);
+    }
+
+    @Test
     @ExpectedToFail("a clock that is put right looks like one that has fallen behind")
     void aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly() {
         cluster.host("south").skewClock(YEAR_MS);

@@ -1,5 +1,6 @@
 package org.crosswalk.core.history;
 
+import com.google.common.collect.Range;
 import java.time.Duration;
 import java.time.Instant;
 import org.crosswalk.core.storage.Space;
@@ -12,7 +13,7 @@ import org.crosswalk.model.value.Tau;
  * Says when a change was made. That is the time of its stamp, but stamps follow the fastest clock in the network. So where one is far ahead,
  * a peer notes when it first showed that change.
  *
- * <p>It could be this peer's clock that is behind. So that dates changes only if it has agreed with the stamps in this run, and has not been set back
+ * <p>It could be this peer's clock that is behind. So that dates changes only if it has agreed with the stamps in this run, and has not been set
  * since. For other peers' changes, it must have agreed with one of theirs. A run that begins while dated stamps are still ahead goes on dating.
  */
 public final class Dates {
@@ -75,7 +76,8 @@ public final class Dates {
             agree(isOwn, offsetMs);
         }
         return stamp.wallMs() > wallMs + TOLERANCE_MS
-                && offsetMs + TOLERANCE_MS > (isOwn ? agreedWithAnyMs : agreedWithOthersMs)
+                && Range.open(offsetMs - TOLERANCE_MS, offsetMs + TOLERANCE_MS)
+                        .contains(isOwn ? agreedWithAnyMs : agreedWithOthersMs)
                 && of(stamp).toEpochMilli() == stamp.wallMs();
     }
 
