@@ -105,6 +105,15 @@ Begin with [third-core](third-core.md).
 | [postgres-rows-not-keys](postgres-rows-not-keys.md) | following rows between PostgreSQL and its peer |
 | [short-outages](short-outages.md) | the time after a third of the peers was frozen |
 | [passed-keys](passed-keys.md) | keeping an exam with its student when her number passes on |
+| [taking-a-row-over](taking-a-row-over.md) | a new key for another peer's row |
+| [what-no-comparison-can-know](what-no-comparison-can-know.md) | what `attach` cannot tell without PostgreSQL's log |
+| [what-a-wait-may-be](what-a-wait-may-be.md) | which waits the promises allow |
+| [what-an-operator-cannot-be-spared](what-an-operator-cannot-be-spared.md) | accidents that no tool can notice |
+| [frozen-rows](frozen-rows.md) | keeping kept rows through later changes |
+| [answering-during-a-change](answering-during-a-change.md) | queries while a definition is taken up |
+| [trials-and-fan-outs-in-a-bounded-heap](trials-and-fan-outs-in-a-bounded-heap.md) | held steps and fan-outs within a peer |
+| [a-second-reading](a-second-reading.md) | which proofs and changed tests a second reader has accepted |
+| [weakened-promises](weakened-promises.md) | where the manual promised less than the contract, and what became of each |
 | [work-in-bytes](work-in-bytes.md) | bounding the heap by what is read |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what format 12 is built on, and what its fixes cost |
 
