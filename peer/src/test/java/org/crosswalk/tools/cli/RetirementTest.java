@@ -40,7 +40,8 @@ class RetirementTest {
 
             assertThat(run(1, "apply", site.net(), "--keep-rows")).contains("north is recovering");
 
-            site.up("south");
+            // It starts the peer, and says that the folder has edits which need an option.
+            run(1, "up", site.net(), "--data", site.data(), "--only", "south");
             TestNetwork.await(
                     "north is ready",
                     () -> site.client("north").status().state().equals("ready"));
