@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer no longer has the steps that would tell which row is which. */
 class AttachedAfterLongStopTest extends WithLikeCampuses {
@@ -34,6 +35,15 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         assertThat(north("SELECT count(*) FROM crosswalk.orphaned")).isEqualTo(waiting.equals(EDITS) ? "2" : "0");
         assertThat(north("SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
                 .isEqualTo(waiting.startsWith("DELETE") ? "" : "of the first");
+    }
+
+    @Test
+    @ExpectedToFail("the key was never empty, so values decide")
+    void aRowThatOneTransactionRetypesGetsNothingOfTheFirst() throws Exception {
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+
+        assertThat(north(ALL)).isEqualTo("Ann|||");
     }
 
     @Test
