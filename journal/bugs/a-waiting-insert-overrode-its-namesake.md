@@ -6,4 +6,4 @@
 
 **Not fixed.** The test is expected to fail.
 
-**Test.** `AttachedNamesakesTest.aWaitingInsertOverridesNoValueOfItsNamesake`.
+**Test.** `AttachedNamesakesTest.aWaitingInsertOverridesNoValueOfHigherRank` and `aWaitingInsertOverridesNoLaterValue`.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,11 +33,19 @@ class AttachedNamesakesTest extends WithLikeCampuses {
         awaitAtBoth(GUESTS, "N1|Bob||", "S1|Ann||");
     }
 
-    /** North ranks south higher, and south ranks both alike. */
-    @ParameterizedTest
-    @CsvSource({"north, south", "south, north"})
+    @Test
     @ExpectedToFail("an insert replaces the values of a row that it joins by name")
-    void aWaitingInsertOverridesNoValueOfItsNamesake(String stopped, String other) throws Exception {
+    void aWaitingInsertOverridesNoValueOfHigherRank() throws Exception {
+        enterOneExamAtBoth("north", "south");
+    }
+
+    @Test
+    @ExpectedToFail("an insert replaces the values of a row that it joins by name")
+    void aWaitingInsertOverridesNoLaterValue() throws Exception {
+        enterOneExamAtBoth("south", "north");
+    }
+
+    private void enterOneExamAtBoth(String stopped, String other) throws Exception {
         sql(other, "INSERT INTO student (number, name) VALUES ('S1', 'Ann')");
         attach(other);
         attach(stopped);
