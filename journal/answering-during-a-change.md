@@ -5,7 +5,7 @@
 | part | what was done | what was not |
 |---|---|---|
 | Queries | The old copy answers them until the new engine is open. No step is made meanwhile, so it is current | Edits still wait for that |
-| The check | `Rechecking` tests a page a turn, and holds all faults in one last step, as before. `apply` returns after that, and a start answers after that, so nobody who may count on a new rule reads a row that breaks it | A new column, foreign key or `NOT NULL` changes what rows show, and is still checked first |
+| The check | `Rechecking` tests a page a turn, and holds all faults in one last step, as before. `apply` returns after that, and a start answers after that, and queries wait for it. At first they did not, as in the figures below, and could read a row that broke the new rule | A new column, foreign key or `NOT NULL` changes what rows show, and is still checked first |
 | The copy | `FormerViews` reads each row under both editions. If none differs, the copy and the change streams go on | Sending the differences as a step, which would spare the copy in the other cases too |
 
 One run each on a crowded machine, with 400,000 own rows, gave these longest waits in seconds, before and after:

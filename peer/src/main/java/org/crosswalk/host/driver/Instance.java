@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Instance {
     private static final long HOUSEKEEPING_PATIENCE_MS = 1000;
     private static final long VERSION_PATIENCE_MS = 500;
+    private static final Executor AFTER_A_MOMENT = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
     private final RocksStore store;
     private final Links links;
@@ -41,6 +44,7 @@ public final class Instance {
     private long lastForgotten;
     private List<Long> keysNoted = List.of();
     private boolean stopped;
+    private volatile boolean isChecked;
     private volatile @Nullable DiskVersion version;
     private CompletableFuture<Void> asked = CompletableFuture.completedFuture(null);
     private long writesWhenAsked = -1;
@@ -71,8 +75,13 @@ public final class Instance {
         return tables;
     }
 
-    public WholeReads wholeReads() {
-        return driver.wholeReads;
+    /** As {@link WholeReads#run}, once no old row can break a new constraint. */
+    public <T> CompletableFuture<T> readWhole(boolean maySeeParts, Function<Runnable, CompletableFuture<T>> read) {
+        return rechecking()
+                .thenCompose(isUnderWay -> isUnderWay
+                        ? CompletableFuture.runAsync(() -> {}, AFTER_A_MOMENT)
+                                .thenCompose(_ -> readWhole(maySeeParts, read))
+                        : driver.wholeReads.run(maySeeParts, read));
     }
 
     public StepPublisher steps() {
@@ -152,10 +161,18 @@ public final class Instance {
 
     /** See {@link Rechecking}. */
     public boolean isRechecking() {
-        return lastStatus().changing()
-                && driver.read(_ -> Rechecking.isUnderWay(store))
-                        .exceptionally(_ -> false)
-                        .join();
+        return rechecking().join();
+    }
+
+    private CompletableFuture<Boolean> rechecking() {
+        return isChecked || !lastStatus().changing()
+                ? CompletableFuture.completedFuture(false)
+                : driver.read(_ -> Rechecking.isUnderWay(store))
+                        .thenApply(isUnderWay -> {
+                            isChecked = !isUnderWay;
+                            return isUnderWay;
+                        })
+                        .exceptionally(_ -> false);
     }
 
     boolean isStuck() {

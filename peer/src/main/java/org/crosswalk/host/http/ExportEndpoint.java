@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.crosswalk.host.csv.SheetWriter;
+import org.crosswalk.host.driver.Instance;
 import org.crosswalk.host.driver.Keeper;
-import org.crosswalk.host.driver.WholeReads;
 import org.crosswalk.host.sql.Results;
 import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Peer;
@@ -50,11 +50,11 @@ final class ExportEndpoint implements ApiRoute.Endpoint {
         if (request.isHead()) {
             return CompletableFuture.completedFuture(Reply.Stream.empty(TYPE));
         }
-        WholeReads reads = Readiness.instance(keeper).wholeReads();
+        Instance instance = Readiness.instance(keeper);
         if (!files.tryAcquire()) {
             throw ApiError.overloaded();
         }
-        return reads.run(
+        return instance.readWhole(
                         request.maySeeParts(),
                         check -> worker.run(() -> SqlTables.retrying(() -> write(table, request.rights(), check))))
                 .whenComplete((_, problem) -> {

@@ -38,7 +38,7 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
 
     @Override
     public CompletableFuture<Reply> answer(Request request) {
-        return Readiness.instance(keeper).wholeReads().run(request.maySeeParts(), check -> answer(request, check));
+        return Readiness.instance(keeper).readWhole(request.maySeeParts(), check -> answer(request, check));
     }
 
     private CompletableFuture<Reply> answer(Request request, Runnable check) {
