@@ -23,21 +23,9 @@ That proves only that the line of editions can fork. Neighbours on two lines say
 
 ## An outdated bundle
 
-`OutdatedBundleTest.itIsNotReadyWithoutAGradeThatOnlyTheMissedNeighbourKeeps` wants north to wait for a laptop of which neither its bundle nor south has heard.
+`OutdatedBundleTest.itIsNotReadyWithoutAGradeThatOnlyTheMissedNeighbourKeeps` wants north to wait for a laptop of which neither its bundle nor south has heard. This proof covers only a laptop that is away. The test leaves it online, and so stays an open bug.
 
 In the second story no laptop was ever made. North has the same bundle, the same empty disk and the same frames from south, for as long as the laptop stays away, and must become ready. The grade is not lost: north recovers again when it meets the laptop, which `elseItRecoversAgainWhenItMeetsTheNeighbourThatItHadMissed` shows.
-
-## A retired peer's rows behind an absent relay
-
-`ChangeOfDefinitionTest.orEvenWhileItIsAway` wants south to drop east's row while north, which passed it on, is away.
-
-In the second story a further peer has given north the same row. North sends one support for a row, however many it has, so south has the same events. There promise 4 wants the row to survive the loss of one support, with no flicker. Only north can tell the two apart.
-
-## A delete and a resit in one transaction of format 9
-
-`UpgradePointTest.anUpgradeEndsTheExamThatAResitHadReplaced` wants the upgrade to end the old exam at its home.
-
-That release netted the two edits before it logged them, and logged no erasure for a row that was there afterwards. So the erasure is in no log, and the upgrade keeps what was stored and shown. To guess one would erase a remark at home that the old release had kept.
 
 ## A held delete that is older than a new mapping
 
