@@ -377,6 +377,12 @@ public final class Undoing {
 
     private boolean repeats(Claim support, Change change) {
         return change.kind == State.START
+                || (support.root().isAfter(target)
+                        && IntStream.range(0, change.rel.width)
+                                .anyMatch(c -> change.body.cell(c) instanceof Cell cleared
+                                        && cleared.kind() == Cell.Kind.NULL
+                                        && !(support.cell(c) instanceof Cell theirs
+                                                && theirs.value().isReal())))
                 || Arrays.stream(support.cells())
                         .anyMatch(cell -> cell != null && cell.age().equals(target) && cell.isInsert());
     }
