@@ -6,6 +6,6 @@
 
 **Cause.** A new key for another peer's row counted as the same row only if its origin accepts the delete, which a retired one cannot.
 
-**Fix.** It also does if the row has come straight from a retired peer.
+**Fix.** It also does if the row is that of a retired peer.
 
 **Test.** `RowsOfRetiredPeersTest`

@@ -42,19 +42,7 @@ final class TakeOvers {
     boolean succeeds(Image row) {
         return row.own() == null
                 && row.rel().naming() == null
-                && row.witnesses().stream()
-                        .allMatch(support -> isDropped(support.claim()) || isLeftHere(support.claim()));
-    }
-
-    /** Its origin is retired, and it has come straight from there. */
-    private boolean isLeftHere(Claim support) {
-        int origin = support.root().origin();
-        return support.latest().isSome()
-                && plan.atlas.numbers.fate(origin) == Fate.KEPT
-                && support.route()
-                        .tables()
-                        .allMatch(
-                                table -> plan.atlas.isTableOf(origin, table) || plan.atlas.isTableOf(plan.self, table));
+                && row.witnesses().stream().allMatch(support -> isDropped(support.claim()));
     }
 
     private boolean isDropped(Claim support) {

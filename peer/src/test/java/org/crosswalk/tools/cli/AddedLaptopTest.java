@@ -19,7 +19,7 @@ class AddedLaptopTest {
         new TestNetwork(site.net()).campus("north").campus("south").students("north", "south");
         try {
             site.up();
-            assertThat(run(0, "laptop", site.net(), "north", "ada"))
+            assertThat(run(0, "laptop", site.net(), "north", "ada", "--api", "127.0.0.1:" + TestNetwork.freePort()))
                     .contains("Running the new definition: north, south");
             site.up("ada");
             String edit = site.client("ada")
