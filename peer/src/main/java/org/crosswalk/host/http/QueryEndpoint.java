@@ -44,7 +44,7 @@ final class QueryEndpoint implements ApiRoute.Endpoint {
     private CompletableFuture<Reply> answer(Request request, Runnable check) {
         return workers.run(() -> {
             Query query = Query.read(request.body(), peer, request.rights());
-            Rights rights = query.isForEdit() && request.rights() == null ? sentCells : request.rights();
+            Rights rights = query.isForEdit() ? Rights.readByBoth(request.rights(), sentCells) : request.rights();
             Reply reply = SqlTables.retrying(() -> run(query, rights));
             check.run();
             return reply;

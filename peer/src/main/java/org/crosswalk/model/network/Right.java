@@ -1,8 +1,11 @@
 package org.crosswalk.model.network;
 
+import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.model.value.Expression;
+import org.crosswalk.model.value.Junction;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.ValueException;
 
@@ -32,6 +35,19 @@ public record Right(boolean writes, Set<Integer> columns, Expression condition) 
                 writes,
                 columns.stream().map(table::storedPosition).collect(Collectors.toUnmodifiableSet()),
                 condition.moved(table::storedPosition));
+    }
+
+    /** The right to read the cells that both let her read. */
+    public Right alsoReadBy(Right other) {
+        Expression both;
+        if (other.isUnconditional()) {
+            both = condition;
+        } else if (isUnconditional() || other.condition.equals(NEVER)) {
+            both = other.condition;
+        } else {
+            both = Junction.and(List.of(condition, other.condition));
+        }
+        return new Right(false, Set.copyOf(Sets.intersection(columns, other.columns)), both);
     }
 
     public boolean isUnconditional() {

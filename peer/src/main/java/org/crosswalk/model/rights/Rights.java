@@ -5,11 +5,24 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.model.network.Table;
+import org.jspecify.annotations.Nullable;
 
 /** One person's rights under one definition of a peer. Where a value of this type may be null, null stands for the peer's own tokens. */
 public record Rights(String user, Map<String, TableRights> tables) {
     public Rights(String user, List<TableRights> tables) {
         this(user, Maps.uniqueIndex(tables, rights -> rights.table().name()));
+    }
+
+    /** The right to read the cells that both may read. It names the tables of the first. */
+    public static @Nullable Rights readByBoth(@Nullable Rights first, @Nullable Rights second) {
+        if (first == null || second == null) {
+            return first == null ? second : first;
+        }
+        return new Rights(
+                first.user,
+                first.tables.values().stream()
+                        .map(rights -> rights.alsoReadBy(second.of(rights.table())))
+                        .toList());
     }
 
     /** They allow nothing if no right names the table. */

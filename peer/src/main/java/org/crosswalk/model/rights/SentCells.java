@@ -27,14 +27,14 @@ public final class SentCells {
         List<TableRights> tables = new ArrayList<>();
         for (Table table : peer.tables().values()) {
             Set<Integer> all = Set.copyOf(table.keptColumns());
-            List<Right> sent = new ArrayList<>(List.of(
-                    new Right(false, all, Right.NEVER),
-                    new Right(false, Sets.difference(all, leftOut(network, peer.name(), table)), Right.ALWAYS)));
+            Set<Integer> ofEachRow = Sets.difference(all, leftOut(network, peer.name(), table));
+            List<Right> sent = new ArrayList<>(
+                    List.of(new Right(false, all, Right.NEVER), new Right(false, ofEachRow, Right.ALWAYS)));
             for (Right right : may.getOrDefault(table.name(), List.of())) {
-                sent.add(new Right(
-                        false,
-                        Sets.union(right.columns(), Set.copyOf(right.condition().slots())),
-                        right.condition()));
+                Set<Integer> columns = new HashSet<>(ofEachRow);
+                columns.addAll(right.columns());
+                columns.addAll(right.condition().slots());
+                sent.add(new Right(false, columns, right.condition()));
             }
             tables.add(new TableRights(table, sent));
         }

@@ -147,6 +147,15 @@ public final class TableRights {
                 : new TableRights(table, rights.stream().filter(goes.negate()).toList());
     }
 
+    TableRights alsoReadBy(TableRights other) {
+        return new TableRights(
+                table,
+                rights.stream()
+                        .flatMap(right -> other.rights.stream().map(right::alsoReadBy))
+                        .distinct()
+                        .toList());
+    }
+
     TableRights stored() {
         return new TableRights(
                 table.stored(),

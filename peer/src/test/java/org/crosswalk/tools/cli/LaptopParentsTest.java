@@ -82,8 +82,9 @@ class LaptopParentsTest {
         assertThat(ids("exam")).isEqualTo("[[1],[2],[3]]");
     }
 
-    @Test
-    void itsShellMakesNoEditOfACellThatItIsNotSent() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "write *", "write * where id < 10"})
+    void itsShellMakesNoEditOfACellThatItIsNotSent(String personsRight, @TempDir Path scratch) throws Exception {
         run(
                 0,
                 "laptop",
@@ -98,15 +99,23 @@ class LaptopParentsTest {
                 "read unit(id)");
         site.up();
         site.settle();
+        Path desk = scratch.resolve("desk");
+        Site.system("cp", "-r", site.net(), desk);
+        if (!personsRight.isEmpty()) {
+            Files.writeString(
+                    desk.resolve("secrets/pad/token"),
+                    run(0, "user", "add", site.net(), "pad", "ada", "--may", personsRight));
+        }
 
         for (String statement : List.of(
                 "UPDATE student SET town = length(name) - 1",
                 "UPDATE student SET town = 1 WHERE name IS NULL",
                 "BEGIN; UPDATE student SET town = 2; UPDATE student SET town = 1 WHERE name IS NULL; COMMIT",
                 "DELETE FROM exam WHERE student IN (SELECT id FROM student WHERE coalesce(name, '') = '')")) {
-            assertThat(run(1, "sql", site.net(), "pad", statement)).contains("name, which this laptop is not sent");
+            assertThat(run(1, "sql", desk, "pad", statement)).contains("name, which this laptop is not sent");
         }
-        sql("pad", "BEGIN; UPDATE student SET town = 1 WHERE id = 2; UPDATE student SET town = 3 - town; COMMIT");
+        run(0, "sql", desk, "pad", "BEGIN; UPDATE student SET town = 1 WHERE id = 2; UPDATE student SET town = 3 - town; COMMIT");
+        site.settle();
 
         assertThat(site.rows("north", "SELECT * FROM student ORDER BY id"))
                 .isEqualTo("[[1,\"Ada\",2],[2,\"Bo\",2],[3,\"Cy\",1]]");
