@@ -18,5 +18,10 @@ A neighbour may only offer a value, and only if one of its mappings has ever cop
 Asking whether the column can hold placeholders would refuse honest frames: that depends on editions further up, which the receiver need not have. For the same reason a laptop checks no origins.
 
 ## Origins
-Not restored in full: only a campus checks them, and former chains count. After an edition adds `east -> south`, south's honest frames in east's name would look forged to a north that lacks it.
-So such an edition stops the links from south to other campuses until they have it too (`Numbering.noteLinksFrom`). Links to laptops go on, which is why those check no origins. It is not shown that former chains must count.
+A campus takes nothing in the name of an origin from which no chain of mappings leads, or has led, to the sender (`ImpostorTest`).
+
+After an edition adds `east -> south`, south's honest frames in east's name would look forged to a north that lacks it. So such an edition stops the links from south to other campuses until they have it too
+(`Numbering.noteLinksFrom`, `AddedByAnEditionTest.aRelaysNewFeederIsNotTakenForAnImpostor`). Links to laptops go on, which is why those check no origins.
+
+Former chains must count. Remove `east -> south` with `--keep-rows`: the interface says that those rows keep their provenance and can still be passed on.
+If north then loses its disk, an honest south sends them again in east's name, although no chain leads from east any more.

@@ -114,7 +114,12 @@ class LaptopParentsTest {
                 "DELETE FROM exam WHERE student IN (SELECT id FROM student WHERE coalesce(name, '') = '')")) {
             assertThat(run(1, "sql", desk, "pad", statement)).contains("name, which this laptop is not sent");
         }
-        run(0, "sql", desk, "pad", "BEGIN; UPDATE student SET town = 1 WHERE id = 2; UPDATE student SET town = 3 - town; COMMIT");
+        run(
+                0,
+                "sql",
+                desk,
+                "pad",
+                "BEGIN; UPDATE student SET town = 1 WHERE id = 2; UPDATE student SET town = 3 - town; COMMIT");
         site.settle();
 
         assertThat(site.rows("north", "SELECT * FROM student ORDER BY id"))
