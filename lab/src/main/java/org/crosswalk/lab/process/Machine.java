@@ -109,6 +109,12 @@ public final class Machine {
         follower.forgetPlace();
     }
 
+    /** Leaves the peer down, and without its copy for SQL. */
+    public void dropTables() throws IOException {
+        kill();
+        Folders.delete(data().resolve("tables"));
+    }
+
     /** Copies the data folder while the peer is down, and starts it again. */
     public void backUp() throws IOException {
         kill();

@@ -86,6 +86,16 @@ class SmallHeapTest {
     }
 
     @Test
+    void theCopyForSqlIsRebuiltFromRowsWithLongTexts() throws IOException {
+        start(EXAMS, EXAMS, COPY);
+        load("south", 400, 5, id -> put("south", "exam", id, "autumn", text(400_000, id)));
+
+        south().dropTables();
+        restartSouth();
+        awaitAtSouth("SELECT count(*) FROM exam WHERE essay LIKE id || ' Ada%'", 400);
+    }
+
+    @Test
     void aSmallSheetRefersToRowsWithLongTexts() throws IOException {
         String appeals = "CREATE TABLE appeal (exam INTEGER PRIMARY KEY%s);";
         start(

@@ -10,7 +10,6 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
-import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Lists the rows that readers see, for rebuilding a copy of a table. It is used between turns. */
 final class VisiblePages {
     private static final int ITEMS_AT_ONCE = 256;
-    private static final long BYTES_AT_ONCE = 4 << 20;
 
     private final Rows rows;
     private final Visibility visibility;
@@ -31,16 +29,16 @@ final class VisiblePages {
     List<Step.Change> page(Rel rel, @Nullable List<Value> afterKey, int limit) {
         List<Step.Change> found = new ArrayList<>();
         Key after = afterKey == null ? null : rows.get(rel, storedKey(rel, afterKey)).id;
-        long bytes = 0;
-        while (found.size() < limit && bytes < BYTES_AT_ONCE) {
+        long weight = 0;
+        while (weight < limit) {
             List<Row> page = rows.page(rel, after, ITEMS_AT_ONCE);
             if (page.isEmpty()) {
                 break;
             }
             for (Row row : page) {
-                if (found.size() < limit && bytes < BYTES_AT_ONCE && visibility.view(row) instanceof Value[] shown) {
+                if (weight < limit && visibility.view(row) instanceof Value[] shown) {
                     found.add(new Step.Change(rel.table, EditRunner.pick(shown, rel.key), List.of(shown)));
-                    bytes += new Encoder().values(List.of(shown)).toBytes().length;
+                    weight += found.getLast().weight();
                 }
             }
             after = page.getLast().id;
