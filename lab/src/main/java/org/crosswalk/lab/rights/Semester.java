@@ -65,6 +65,9 @@ final class Semester implements Observer {
     /** North's tables when they last had each row. */
     private final Map<Sheets.Name, Sheets> lastWith = new HashMap<>();
 
+    /** Who has typed each value while offline, or while something was held. */
+    private final SetMultimap<Sheets.Entry, Holder> typedLate = HashMultimap.create();
+
     private boolean hasHeld;
 
     Semester(long seed) {
@@ -184,6 +187,9 @@ final class Semester implements Observer {
             if (!edits.isEmpty()
                     && faculty.cluster.commit(author.peer(), null, edits) instanceof Outcome.Committed done) {
                 committed.put(author, done.transaction());
+                if (!isInformed) {
+                    edits.stream().flatMap(Typist::entries).forEach(entry -> typedLate.put(entry, author));
+                }
                 List<String> typed = edits.stream().map(Typist::describe).toList();
                 Typist.wordsIn(typed).filter(_ -> author.isLaptop()).forEach(word -> {
                     ofLaptops.add(word);
@@ -235,11 +241,7 @@ final class Semester implements Observer {
             List<Sheets> having = Stream.of(before, after)
                     .filter(sheets -> sheets.rows().containsKey(row))
                     .toList();
-            // Others may have edited it offline after its delete, of which the laptop is sent nothing.
-            if (isUndo
-                    && author.isLaptop()
-                    && !before.rows().containsKey(row)
-                    && author.mayWrite(lastWith.getOrDefault(row, after), row, List.of())) {
+            if (isUndo && author.isLaptop() && !before.rows().containsKey(row) && mayBringBack(author, row, after)) {
                 continue;
             }
             boolean isDeleted = author.isPerson() && !hasNewKey && !after.rows().containsKey(row);
@@ -261,6 +263,17 @@ final class Semester implements Observer {
                     (author.isPerson() ? "a person" : "a laptop") + " changes only what its rights say",
                     before.rows().get(row) + " became " + after.rows().get(row));
         }
+    }
+
+    /**
+     * Whether the row was within the laptop's rights when it last showed, and each cell is back as it was then, or has what somebody else typed
+     * before hearing of the delete. The laptop is sent nothing of such an edit.
+     */
+    private boolean mayBringBack(Holder laptop, Sheets.Name row, Sheets after) {
+        return lastWith.get(row) instanceof Sheets last
+                && laptop.mayWrite(last, row, List.of())
+                && Sets.difference(after.entries(row), last.entries(row)).stream()
+                        .allMatch(entry -> typedLate.get(entry).stream().anyMatch(author -> !author.equals(laptop)));
     }
 
     private void judge() {

@@ -7,6 +7,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.model.value.Value;
@@ -14,6 +17,8 @@ import org.crosswalk.model.value.Value;
 /** What a peer shows at one moment. */
 record Sheets(Map<Name, List<Value>> rows) {
     record Name(String table, List<Value> key) {}
+
+    record Entry(Name row, int column, Value value) {}
 
     static final String STUDENT = "student";
     static final String EXAM = "exam";
@@ -45,6 +50,13 @@ record Sheets(Map<Name, List<Value>> rows) {
         return Stream.ofNullable(rows.get(row))
                 .flatMap(values ->
                         columns.stream().map(columnsOf(row.table)::indexOf).map(values::get));
+    }
+
+    Set<Entry> entries(Name row) {
+        List<Value> values = requireNonNull(rows.get(row));
+        return IntStream.range(0, values.size())
+                .mapToObj(column -> new Entry(row, column, values.get(column)))
+                .collect(Collectors.toSet());
     }
 
     static List<String> columnsOf(String table) {

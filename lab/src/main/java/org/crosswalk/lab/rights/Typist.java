@@ -87,6 +87,21 @@ final class Typist {
                 && update.table().key().containsAll(update.cells().keySet());
     }
 
+    /** The values that it puts into a row which may be there already. */
+    static Stream<Sheets.Entry> entries(Edit edit) {
+        return switch (edit) {
+            case Edit.Upsert(Table table, var cells) ->
+                entries(table, table.key().stream().map(cells::get).toList(), cells);
+            case Edit.Update(Table table, var key, var cells) -> entries(table, key, cells);
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<Sheets.Entry> entries(Table table, List<Value> key, Map<Integer, Value> cells) {
+        Sheets.Name row = new Sheets.Name(table.name(), key);
+        return cells.entrySet().stream().map(cell -> new Sheets.Entry(row, cell.getKey(), cell.getValue()));
+    }
+
     static String describe(Edit edit) {
         return switch (edit) {
             case Edit.Insert(Table table, var cells) -> "insert " + table.name() + cells;

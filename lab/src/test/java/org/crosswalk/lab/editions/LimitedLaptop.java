@@ -23,6 +23,7 @@ import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Observer;
 import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Explanation;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Edition;
@@ -207,6 +208,12 @@ final class LimitedLaptop implements Observer {
         return Stream.of("student", "exam", "sheet")
                 .map(table -> rows(peer, table))
                 .toList();
+    }
+
+    Explanation why(String peer, String table, String key) {
+        return cluster.host(peer)
+                .engine()
+                .why(requireNonNull(network.peer(peer).tables().get(table)), List.of(value(key)));
     }
 
     List<Hold> held(String peer) {

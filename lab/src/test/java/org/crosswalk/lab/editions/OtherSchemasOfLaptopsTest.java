@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,21 @@ class OtherSchemasOfLaptopsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a default goes with the transaction that began its row",
+            withExceptions = AssertionError.class)
+    void itDoesNotSayThatItsCampusEnteredThatDefault() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), "write student(name)");
+
+        net.edit("north", "put student bo Law Bo c2 expelled");
+
+        assertThat(net.why("pad", "student", "bo").cells())
+                .flatMap(cell -> cell.sources())
+                .noneMatch(source ->
+                        source.origin().equals("north") && source.value().equals(new Value.Text("new")));
+    }
+
+    @Test
     void itsNewKeyLosesNoColumnThatItLacks() {
         assertThat(afterANewKey().rows("south", "exam")).contains("ada L1 B");
     }
@@ -148,6 +164,36 @@ class OtherSchemasOfLaptopsTest {
         assertThat(net.submit("pad", "put student bo Law Ada"))
                 .isInstanceOfSatisfying(
                         Outcome.Refused.class, no -> assertThat(no.code()).isEqualTo("unique"));
+    }
+
+    @Test
+    void aUniqueRuleThatIsAddedLaterCountsForItsRights() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of("student", "faculty = 'Law'"));
+        net.redefine("name TEXT NOT NULL", "name TEXT NOT NULL UNIQUE");
+
+        String insert = net.edit("pad", "put student bo Law Cy");
+
+        assertThat(net.rows("north", "student")).contains("cy Art Cy").doesNotContain("bo");
+        assertThat(net.refused()).containsExactly(insert);
+    }
+
+    @Test
+    void aNewMappingThatBringsAnOlderRowUnderItsKeyRefusesNothingThatWasAccepted() {
+        LimitedLaptop net = new LimitedLaptop(
+                file -> file.replaceAll("mapping (north_|south_e).*", "").replace("mapping south_s", "-- later"),
+                1,
+                true,
+                Map.of("student", "faculty = 'Law'"));
+        net.edit("south", "put student bo Art Other c9");
+        net.edit("pad", "put student bo Law Bo", "put exam 3 bo L1 A");
+
+        net.redefine("-- later", "mapping south_s");
+        assertThat(net.refused()).isEmpty();
+        net.loseDisk("north");
+
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.rows("north", "student")).contains("bo Law Bo c9");
+        assertThat(net.rows("north", "exam")).endsWith("3 bo L1 A");
     }
 
     @Test

@@ -3,8 +3,10 @@ package org.crosswalk.lab.rights;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SemesterTest {
     static LongStream seeds() {
@@ -17,5 +19,39 @@ class SemesterTest {
     @MethodSource("seeds")
     void rightsHold(long seed) {
         assertThat(new Semester(seed).play()).isGreaterThan(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a deleted row sends its corrections to each of its homes",
+            withExceptions = Semester.Broken.class)
+    void aLaptopIsSentNoReplacedValueOfARowThatItsCampusDeletes() {
+        rightsHold(700_682);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a correction goes home whether or not its row lives there",
+            withExceptions = Semester.Broken.class)
+    void norALateCorrectionOfAnExamThatItHasUndone() {
+        rightsHold(44_887);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a recovery does not always find the same holds", withExceptions = Semester.Broken.class)
+    void aLostDiskHoldsNoDeleteThatHadShown() {
+        rightsHold(42_328);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a recovery does not always find the same holds", withExceptions = Semester.Broken.class)
+    void norDoesItLiftTheHoldOfANumberThatWasPassedOn() {
+        rightsHold(700_564);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cause is not known", withExceptions = Semester.Broken.class)
+    void aLaptopMovesNoStudentOutOfItsRights() {
+        rightsHold(810_009);
     }
 }
