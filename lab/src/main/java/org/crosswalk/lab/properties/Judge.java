@@ -87,7 +87,7 @@ final class Judge {
 
     /** "A hold lifts by itself": the delete has made way for a row with the same key and other values. */
     private boolean isAnotherThatWasHeld(RowName row) {
-        return turn.before().hasHolds()
+        return turn.before().hasHoldFor(row)
                 && !before.own.contains(row)
                 && turn.implied().rows().contains(row)
                 && turn.cells().anyMatch(cell -> cell.row().equals(row) && !turn.keeps(cell));

@@ -158,19 +158,23 @@ final class Play {
         // The contract lets an undo be refused once the origin has accepted a delete.
         boolean mayBeAccepted = network.peers().values().stream()
                 .anyMatch(other -> other.trust().general().acceptDeletes().contains(peer));
-        if (edit.before().hasHolds()
-                || hasLostItsSupport(edit)
-                || (mayBeAccepted && edit.move().takesAway())) {
+        if (edit.before().hasHolds() || (mayBeAccepted && edit.move().takesAway())) {
             return;
         }
-        commit(peer, List.of(new Edit.Undo(edit.transaction(), null, List.of())));
+        Reading deleted = reading;
+        Outcome outcome = attempt(peer, List.of(new Edit.Undo(edit.transaction(), null, List.of())));
+        if (outcome instanceof Outcome.Refused && hasLostItsSupport(edit)) {
+            requireRows(deleted.rows(), "a refused undo changes nothing");
+            return;
+        }
+        requireTaken(outcome);
         runs.add(new Run(List.of(new Move(Move.Kind.UNDO, edit.move().row(), Map.of())), reading));
         ledger = edit.ledger();
         judgedInFull++;
         requireRows(edit.before().rows(), "an undo brings back the tables");
     }
 
-    /** A parent that only its own children's copies have given cannot be back before them. Such an undo is refused. */
+    /** A parent that only its own children's copies have given cannot be back before them. Such an undo may be refused. */
     private boolean hasLostItsSupport(Undoable edit) {
         RowName row = edit.move().row();
         return edit.move().kind() == Move.Kind.DELETE
@@ -185,14 +189,22 @@ final class Play {
     }
 
     private String commit(String peer, List<Edit> edits) {
-        transcript.add(peer, edits, reading);
-        Outcome outcome = cluster.commit(peer, null, edits);
+        return requireTaken(attempt(peer, edits));
+    }
+
+    private static String requireTaken(Outcome outcome) {
         if (!(outcome instanceof Outcome.Committed answer)) {
             throw new Broken("a valid edit is taken", outcome.toString());
         }
+        return answer.transaction();
+    }
+
+    private Outcome attempt(String peer, List<Edit> edits) {
+        transcript.add(peer, edits, reading);
+        Outcome outcome = cluster.commit(peer, null, edits);
         cluster.runUntilQuiet();
         reading = Reading.of(cluster, network);
-        made++;
-        return answer.transaction();
+        made += outcome instanceof Outcome.Committed ? 1 : 0;
+        return outcome;
     }
 }

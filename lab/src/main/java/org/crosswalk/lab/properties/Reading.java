@@ -3,6 +3,9 @@ package org.crosswalk.lab.properties;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
@@ -22,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  * and the id is one more cell at the row's end. A placeholder reads as NULL.
  *
  * @param actual the same rows as they were read
+ * @param holds by peer
  */
-record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual, boolean hasHolds) {
+record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual, ListMultimap<String, Hold> holds) {
     static Reading of(Cluster cluster, Network network) {
         Map<RowName, List<Value>> rows = new LinkedHashMap<>();
         Map<RowName, List<Value>> actual = new LinkedHashMap<>();
-        boolean hasHolds = false;
+        ListMultimap<String, Hold> holds = ArrayListMultimap.create();
         for (String peer : network.peers().keySet()) {
             Tables tables = cluster.host(peer).tables();
             for (Table table : network.peer(peer).tables().values()) {
@@ -37,9 +42,9 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
                     actual.put(RowName.of(peer, table, plain), row);
                 }
             }
-            hasHolds |= !cluster.host(peer).engine().held(null, 1).isEmpty();
+            holds.putAll(peer, cluster.host(peer).engine().held(null, Integer.MAX_VALUE));
         }
-        return new Reading(rows, actual, hasHolds);
+        return new Reading(rows, actual, holds);
     }
 
     private static List<Value> plain(Tables tables, Table table, List<Value> row) {
@@ -57,6 +62,22 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
         }
         plain.replaceAll(value -> value.isReal() ? value : Value.NULL);
         return plain;
+    }
+
+    boolean hasHolds() {
+        return !holds.isEmpty();
+    }
+
+    /** Whether its peer lists a hold under this row's key. A held row with an id of its own cannot be read, and so may have any code. */
+    boolean hasHoldFor(RowName row) {
+        return holds.get(row.peer()).stream()
+                .filter(hold -> hold.table().name().equals(row.table().name()))
+                .anyMatch(hold -> in(row.peer(), row.table().name()).stream()
+                        .filter(shown -> hold.key()
+                                .equals(Lists.transform(row.table().key(), requireNonNull(actual.get(shown))::get)))
+                        .findAny()
+                        .map(row::equals)
+                        .orElse(RowName.hasSurrogate(row.table())));
     }
 
     boolean has(RowName row) {
@@ -105,6 +126,6 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
     Reading without(Set<RowName> gone) {
         Map<RowName, List<Value>> left = new LinkedHashMap<>(rows);
         left.keySet().removeAll(gone);
-        return new Reading(left, actual, hasHolds);
+        return new Reading(left, actual, holds);
     }
 }

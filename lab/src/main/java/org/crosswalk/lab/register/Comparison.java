@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Hold;
@@ -23,6 +25,7 @@ final class Comparison {
     private Model model;
     private int ids = 100;
     private int commits;
+    private boolean hasEndedInAHold;
 
     Comparison(Consortium consortium, long seed) {
         this.consortium = consortium;
@@ -39,6 +42,7 @@ final class Comparison {
         Stream<Turn> returns =
                 consortium.shapes().keySet().stream().map(peer -> new Turn(peer, Turn.Deed.ONLINE, List.of()));
         return Stream.concat(turns.stream(), returns)
+                .takeWhile(_ -> !hasEndedInAHold)
                 .map(this::take)
                 .flatMap(Optional::stream)
                 .findFirst();
@@ -97,7 +101,7 @@ final class Comparison {
     }
 
     private Optional<Difference> undo(String peer) {
-        if (undoable.isEmpty() || !undoable.getLast().peer.equals(peer) || waits(peer)) {
+        if (undoable.isEmpty() || !undoable.getLast().peer.equals(peer)) {
             return Optional.empty();
         }
         Undoable last = undoable.getLast();
@@ -120,12 +124,35 @@ final class Comparison {
     }
 
     private Optional<Difference> compareAll() {
-
+        hasEndedInAHold = model.haveRenamesCrossed()
+                && consortium.shapes().keySet().stream()
+                        .flatMap(peer -> campuses.holds(peer).stream())
+                        .anyMatch(hold -> hold.reason().equals("foreign_key"));
         return consortium.shapes().keySet().stream()
                 .filter(peer -> !waits(peer))
-                .map(this::compare)
+                .map(hasEndedInAHold ? this::findMisplacedExam : this::compare)
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /** One database has no holds. But under whichever names a peer shows an exam, it is there, and only for its own student and course. */
+    private Optional<Difference> findMisplacedExam(String peer) {
+        Set<List<Value>> expected =
+                tracersOfExams(Maps.transformValues(model.shownAt(peer).rows(), Register.Row::cells));
+        Set<List<Value>> shown = tracersOfExams(campuses.desk(peer).cells());
+        return expected.equals(shown)
+                ? Optional.empty()
+                : Optional.of(new Difference(
+                        "misplaced exam", "%s has %s, and should have %s".formatted(peer, shown, expected)));
+    }
+
+    private static Set<List<Value>> tracersOfExams(Map<Name, Map<String, Value>> rows) {
+        return rows.keySet().stream()
+                .filter(name -> name.kind() == Kind.EXAM)
+                .map(exam -> Stream.concat(Stream.of(exam), exam.parents().stream())
+                        .map(name -> rows.getOrDefault(name, Map.of()).getOrDefault("tracer", Value.NULL))
+                        .toList())
+                .collect(Collectors.toSet());
     }
 
     private boolean waits(String peer) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * leaves out the edits for which the promises allow a hold, or a difference between campuses.
  */
 final class Model {
-    /** During an outage, a peer has given this name to a row or taken it away. */
-    private record Claim(String peer, Name name) {}
+    /** During an outage, a peer has given this name to a row or taken it away, perhaps only by a cascade. */
+    private record Claim(String peer, Name name, boolean isCascade) {}
 
     private final Consortium consortium;
     private Register whole = Register.EMPTY;
@@ -23,6 +23,7 @@ final class Model {
     private final List<Claim> claims = new ArrayList<>();
     private @Nullable String offline;
     private int tracers;
+    private boolean haveRenamesCrossed;
 
     Model(Consortium consortium) {
         this.consortium = consortium;
@@ -35,6 +36,7 @@ final class Model {
         copy.claims.addAll(claims);
         copy.offline = offline;
         copy.tracers = tracers;
+        copy.haveRenamesCrossed = haveRenamesCrossed;
         return copy;
     }
 
@@ -71,12 +73,25 @@ final class Model {
         } else if (act.verb() == Act.Verb.SET) {
             return !act.cells().containsValue(Value.NULL);
         }
-        return claims.stream()
-                        .filter(claim -> !consortium.reach(claim.peer, offline).contains(peer))
-                        .noneMatch(claim -> Stream.of(act.row(), act.to())
-                                .anyMatch(name -> name.isOrIsUnder(claim.name) || claim.name.isOrIsUnder(name)))
+        return unseenClaims(peer, act).allMatch(claim -> claim.isCascade && renamesAParent(act))
                 && whole.takes(act)
                 && countsEverywhere(peer, act);
+    }
+
+    private Stream<Claim> unseenClaims(String peer, Act act) {
+        return claims.stream()
+                .filter(claim -> !consortium.reach(claim.peer, offline).contains(peer))
+                .filter(claim -> Stream.of(act.row(), act.to())
+                        .anyMatch(name -> name.isOrIsUnder(claim.name) || claim.name.isOrIsUnder(name)));
+    }
+
+    private static boolean renamesAParent(Act act) {
+        return act.verb() == Act.Verb.RENAME && act.row().kind() != Kind.EXAM;
+    }
+
+    /** Whether the two sides of an outage have each renamed a parent of one exam. That may be held. */
+    boolean haveRenamesCrossed() {
+        return haveRenamesCrossed;
     }
 
     private boolean countsEverywhere(String peer, Act act) {
@@ -132,6 +147,8 @@ final class Model {
     /** Only if it {@link #allows} that. */
     void take(String peer, Act act) {
         tracers++;
+        haveRenamesCrossed |=
+                renamesAParent(act) && unseenClaims(peer, act).findAny().isPresent();
         int tracer = act.verb() == Act.Verb.SET ? shownAt(peer).row(act.row()).tracer() : tracers;
         boolean takesOver = takesOver(peer, act);
         UnaryOperator<Register> edit = register -> act.verb() != Act.Verb.SET
@@ -146,11 +163,11 @@ final class Model {
                         : register;
         whole = edit.apply(whole);
         if (offline != null && act.verb() != Act.Verb.SET) {
-            claims.addAll(List.of(new Claim(peer, act.row()), new Claim(peer, act.to())));
+            claims.addAll(List.of(new Claim(peer, act.row(), false), new Claim(peer, act.to(), false)));
             if (act.verb() == Act.Verb.RENAME) {
                 whole.rows().keySet().stream()
                         .filter(name -> name.parents().contains(act.to()))
-                        .forEach(exam -> claims.add(new Claim(peer, exam.after(act.to(), act.row()))));
+                        .forEach(exam -> claims.add(new Claim(peer, exam.after(act.to(), act.row()), true)));
             }
         }
         consortium

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +34,7 @@ class OneDatabaseTest {
         Optional<Judge> other = Stream.of(Judge.values())
                 .filter(judge -> text.contains("# judge: " + judge))
                 .findAny();
-        for (long seed = 0; seed < DELAYS; seed++) {
+        for (long seed : delays(text)) {
             Comparison comparison = new Comparison(history.consortium(), seed);
 
             Optional<Difference> difference = other.isPresent()
@@ -52,6 +54,14 @@ class OneDatabaseTest {
                         .hasSize(comparison.commits());
             }
         }
+    }
+
+    /** A fault that only some delays bring names them in a line {@code # delays: SEED}. */
+    private static long[] delays(String text) {
+        Matcher named = Pattern.compile("# delays: (\\d+)").matcher(text);
+        return named.find()
+                ? new long[] {Long.parseLong(named.group(1))}
+                : LongStream.range(0, DELAYS).toArray();
     }
 
     @ParameterizedTest
