@@ -14,3 +14,18 @@ The first case still takes 400,000 steps, of which three quarters are in runs th
 Ending a run where the timelines meet again is unsound, since a ghost reads the past.
 
 **Test.** `OpenWaitsTest` has the first case. `FlatCaseTest` is expected to fail.
+
+## Whether format 14 made it worse
+
+One return in four on real peers had taken twice the processor time. That script is gone, so a load like it was counted in virtual time.
+A triangle, of which one campus invents ids, has 60 students with two courses each. One campus is away during 240 tries at a new number, a moved exam or a regrade.
+Twelve seeds were played with edits of own rows only, and twelve with half of the edits on another campus's.
+
+| for one return | 5f680421 | 57ca0f9c | 4a0cef3c |
+|---|---|---|---|
+| thousands of steps of speakers | 36 to 147 | 34 to 97 | 17 to 44 |
+| GiB allocated | 3.0 to 23.6 | 3.7 to 17.2 | 1.3 to 6.8 |
+| changes sent | 1,404 to 4,389 | 1,776 to 7,358 | 1,767 to 7,354 |
+
+In each of the 24, 4a0cef3c took fewer steps and allocated less than both. Returns of one build differ by more than twice, which may be what was seen.
+With 20 students who share four courses, the first seed did not end within 400 s on any of the three.
