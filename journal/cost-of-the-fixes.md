@@ -34,3 +34,7 @@ add9c172 against 7693640a in the same way, with seed 8211, for 10 and 20 seconds
 | 100 peers: processor time for a derived row, ms | 1.51, 1.50, 1.48 | 1.50, 1.53, 1.46 |
 
 Processor time and the time until an edit shows are within the spread. The p99 of acknowledgements is about 25 ms longer.
+
+## The cost of format 14
+
+Three alternating runs against 57ca0f9c, in the same way. At 100 peers a derived row took 1.42 to 1.65 ms on both builds, and the p99 was 0.65 to 0.93 s before and 0.69 to 0.94 s after. At 12 peers it was 0.51 to 0.73 s before and 0.46 to 0.73 s after. `apply` takes about twice as long.
