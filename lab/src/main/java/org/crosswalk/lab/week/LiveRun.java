@@ -69,6 +69,7 @@ final class LiveRun {
             }
             Usage before = Usage.of(site, registers.consortium);
             watcher.changedRows.reset();
+            LongTurns longTurns = new LongTurns();
             int seconds;
             try (var _ = report.progress(this::state)) {
                 seconds = drive(sender, troubles, audit);
@@ -89,6 +90,7 @@ final class LiveRun {
             readers.finish(this::mayBeAbsent, report);
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
+            longTurns.report(site, registers.consortium, report);
             for (Trouble trouble : troubles) {
                 trouble.finish(verdict, live);
             }
