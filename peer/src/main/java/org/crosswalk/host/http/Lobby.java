@@ -1,8 +1,11 @@
 package org.crosswalk.host.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.function.Function.identity;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import org.crosswalk.host.sql.QueryException;
 
 /** Hands requests to their endpoints, and lets them wait while a change of definition replaces those. */
 final class Lobby {
@@ -49,7 +53,20 @@ final class Lobby {
         } catch (IOException | RuntimeException e) {
             reply = CompletableFuture.failedFuture(e);
         }
-        return reply.whenComplete((_, _) -> answered());
+        return reply.<Reply>thenApply(identity())
+                .whenComplete((_, _) -> answered())
+                .exceptionallyCompose(problem -> mayAskSuccessor(current, problem)
+                        ? completedFuture(true)
+                                .thenComposeAsync(
+                                        _ -> answer(route, request, loop).thenApply(identity()), loop)
+                        : CompletableFuture.failedFuture(problem));
+    }
+
+    /** A read that has outlasted the wait for it is broken off when the tables close, and begins again on the next ones. */
+    private synchronized boolean mayAskSuccessor(ApiRoute asked, Throwable problem) {
+        return Throwables.getRootCause(problem) instanceof QueryException read
+                && read.reason() == QueryException.Reason.CLOSED
+                && (!admits(asked) || !router.successorOf(asked).equals(asked));
     }
 
     /** Returns once the requests that were let in are answered, or the time is up. */

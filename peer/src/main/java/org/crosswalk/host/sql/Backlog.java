@@ -110,7 +110,10 @@ final class Backlog {
                             QueryException.Reason.UNAVAILABLE,
                             "the tables cannot be brought up to date: " + lastFailure);
                 }
-                if (closed || advanced.awaitNanos(deadline.remainingNs()) <= 0) {
+                if (closed) {
+                    throw QueryException.closed();
+                }
+                if (advanced.awaitNanos(deadline.remainingNs()) <= 0) {
                     throw QueryException.catchingUp();
                 }
             }

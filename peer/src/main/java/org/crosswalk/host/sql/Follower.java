@@ -39,6 +39,9 @@ final class Follower implements Runnable {
     /** The engine had no step at the start, so empty tables are a right copy of step 0. */
     private boolean startsEmpty;
 
+    /** The copy is to be saved as soon as a checkpoint is complete. */
+    private boolean isSavingDue;
+
     /** When a query that came as the present rebuild began gives up. */
     private volatile @Nullable Deadline rebuildDue;
 
@@ -62,7 +65,12 @@ final class Follower implements Runnable {
     void adopt(long lastStep) throws IOException {
         if (!readers.checksums.unseal()) {
             SqliteWriter.delete(file);
-            saved.restore(readers.checksums);
+            try {
+                saved.restore(readers.checksums);
+            } catch (IOException e) {
+                warn("the saved copy of the tables cannot be put in place, and will be rebuilt", e);
+                SqliteWriter.delete(file);
+            }
         }
         try {
             if (Files.exists(file)) {
@@ -92,7 +100,7 @@ final class Follower implements Runnable {
 
     /** Once the thread has ended, lets the next start go on from the file and not from the saved copy. */
     void seal() {
-        // A log is left if a query was still running, or the disk is full.
+        // A log is left if the disk is full.
         if (Files.exists(file) && !Files.exists(SqliteWriter.logOf(file))) {
             try {
                 PrivateFiles.syncAll(
@@ -114,6 +122,7 @@ final class Follower implements Runnable {
             // Only closing interrupts this thread, and the next start catches up.
         } finally {
             closeCopy();
+            saved.close();
         }
     }
 
@@ -123,7 +132,9 @@ final class Follower implements Runnable {
                 rebuild();
                 catchUp(work);
             }
-            if (work.sync() && applied >= wholeFrom && saved.isDue(applied) && copy().checkpoint()) {
+            isSavingDue |= work.sync() && applied >= wholeFrom && saved.isDue(applied);
+            if (isSavingDue && (copy().checkpoint() || checkpointBetweenQueries())) {
+                endWaitForSaving();
                 saved.begin(applied, readers.checksums);
             }
             if (saved.step() < applied || applied < wholeFrom) {
@@ -198,16 +209,29 @@ final class Follower implements Runnable {
     }
 
     private void boundLog() throws SQLException, IOException, InterruptedException {
-        if (!copy().logIsLong() || saved.isSaving()) {
+        if (copy().logIsLong() && !saved.isSaving()) {
+            checkpointBetweenQueries();
+        } else if (!isSavingDue) {
             readers.endDrain();
-        } else if (readers.drain()) {
-            readers.pause();
-            try {
-                copy().checkpoint();
-            } finally {
-                readers.resume();
-            }
         }
+    }
+
+    /** Returns false while queries run that began before it was first called. Later ones give way. */
+    private boolean checkpointBetweenQueries() throws SQLException, InterruptedException {
+        if (!readers.drain()) {
+            return false;
+        }
+        readers.pause();
+        try {
+            return copy().checkpoint();
+        } finally {
+            readers.resume();
+        }
+    }
+
+    private void endWaitForSaving() {
+        isSavingDue = false;
+        readers.endDrain();
     }
 
     private void commit(long step) throws SQLException {
@@ -281,6 +305,7 @@ final class Follower implements Runnable {
     }
 
     private void closeCopy(boolean staysReadable) {
+        endWaitForSaving();
         saved.stop();
         try {
             if (staysReadable) {

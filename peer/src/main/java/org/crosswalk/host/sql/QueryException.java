@@ -11,7 +11,9 @@ public final class QueryException extends RuntimeException {
         TOO_LARGE(413, "too_large"),
         UNAVAILABLE(503, "unavailable"),
         /** It was stopped so that the log could be emptied, and can start again at once. */
-        GAVE_WAY(503, "unavailable");
+        GAVE_WAY(503, "unavailable"),
+        /** The tables have been closed, and those that are opened next can answer it. */
+        CLOSED(503, "unavailable");
 
         public final int status;
         public final String code;
@@ -35,6 +37,10 @@ public final class QueryException extends RuntimeException {
 
     public static QueryException catchingUp() {
         return new QueryException(Reason.UNAVAILABLE, "the tables are being brought up to date; try again");
+    }
+
+    public static QueryException closed() {
+        return new QueryException(Reason.CLOSED, "the tables are being opened anew; try again");
     }
 
     static QueryException gaveWay() {

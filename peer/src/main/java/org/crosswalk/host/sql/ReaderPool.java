@@ -36,6 +36,7 @@ final class ReaderPool {
     private @Nullable Reader holder;
     private boolean draining;
     private volatile boolean pausing;
+    private volatile boolean isClosed;
 
     ReaderPool(Path file, Peer peer) {
         this.file = file;
@@ -51,11 +52,16 @@ final class ReaderPool {
         boolean isEstablished = establish();
         Reader reader = idle.getAndSet(null);
         try {
+            if (isClosed) {
+                throw QueryException.closed();
+            }
             reader = reader == null ? new Reader(file, checksums, peer) : reader;
-            reader.begin(step, () -> !isEstablished && pausing);
+            reader.begin(step, () -> isClosed || (!isEstablished && pausing));
             request.run(reader, deadline);
             reader.end();
             reader = idle.getAndSet(reader);
+        } catch (QueryException e) {
+            throw isClosed && e.reason() == QueryException.Reason.GAVE_WAY ? QueryException.closed() : e;
         } finally {
             try {
                 close(reader);
@@ -98,6 +104,13 @@ final class ReaderPool {
 
     void resume() {
         turns.release(MAX_RUNNING);
+    }
+
+    /** Breaks off the running requests, waits until they have ended, and refuses all later ones. */
+    void refuseAll() {
+        isClosed = true;
+        turns.acquireUninterruptibly(MAX_RUNNING);
+        resume();
     }
 
     /** SQLite deletes the index of its log with the last connection, and a full disk has no room for a new one. */

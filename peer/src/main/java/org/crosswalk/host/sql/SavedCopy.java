@@ -10,6 +10,7 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.RandomAccessFile;
 import java.lang.System.Logger.Level;
 import java.nio.channels.Channels;
@@ -40,6 +41,11 @@ final class SavedCopy {
     private final Path draft;
 
     private @Nullable Thread saver;
+    private volatile boolean isStopping;
+
+    /** Closing any descriptor of the working file drops SQLite's lock on it, so this one stays open, and its thread is never interrupted. */
+    private @Nullable FileChannel source;
+
     private long changes;
     private int rounds = MOST_ROUNDS_UNSAVED;
     private volatile long step;
@@ -76,16 +82,19 @@ final class SavedCopy {
     }
 
     /** For when a checkpoint has put all of this step into the working file. */
-    void begin(long applied, Checksums checksums) {
+    void begin(long applied, Checksums checksums) throws IOException {
+        FileChannel from = source == null ? FileChannel.open(working) : source;
+        source = from;
+        isStopping = false;
         byte[] sums = checksums.encode(applied);
         changes = 0;
         rounds = 0;
         saver = Thread.ofPlatform().name("saver").daemon().start(() -> {
             try {
-                save(sums);
+                save(from, sums);
                 step = applied;
             } catch (IOException e) {
-                if (!Thread.interrupted()) {
+                if (!isStopping) {
                     System.getLogger(SavedCopy.class.getName())
                             .log(Level.WARNING, "the copy of the tables could not be saved: " + e);
                 }
@@ -93,11 +102,13 @@ final class SavedCopy {
         });
     }
 
-    private void save(byte[] sums) throws IOException {
-        try (FileChannel from = FileChannel.open(working);
-                FileChannel to = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+    private void save(FileChannel from, byte[] sums) throws IOException {
+        try (FileChannel to = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
             long bytes = from.size();
             while (to.position() < bytes) {
+                if (isStopping) {
+                    throw new InterruptedIOException();
+                }
                 if (to.position() > 0) {
                     to.force(false);
                 }
@@ -136,13 +147,23 @@ final class SavedCopy {
     /** Breaks off a saving that is under way. */
     void stop() {
         if (saver != null) {
-            saver.interrupt();
+            isStopping = true;
             Uninterruptibles.joinUninterruptibly(saver);
         }
     }
 
-    void delete() throws IOException {
+    /** For when SQLite has closed the working file. */
+    void close() {
         stop();
+        try (var _ = source) {
+            source = null;
+        } catch (IOException _) {
+            // It was only read.
+        }
+    }
+
+    void delete() throws IOException {
+        close();
         rounds = MOST_ROUNDS_UNSAVED;
         step = 0;
         Files.deleteIfExists(file);

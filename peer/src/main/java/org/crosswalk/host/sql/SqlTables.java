@@ -121,7 +121,7 @@ public final class SqlTables implements AutoCloseable {
         read((reader, _) -> reader.scan(table, rights, results), null);
     }
 
-    /** Makes the attempt anew if its query or scan gives way, which it does at most once for each time the log fills. */
+    /** Makes the attempt anew if its query or scan gives way, which it does at most once for each time the log fills or the copy is saved. */
     public static <T> T retrying(Attempt<T> attempt) throws IOException {
         while (true) {
             try {
@@ -173,9 +173,11 @@ public final class SqlTables implements AutoCloseable {
         }
     }
 
-    /** Steps that are not yet applied are left to the next start. */
+    /** Running queries are broken off. Steps that are not yet applied are left to the next start. */
     @Override
     public void close() {
+        // Only the last connection to close moves the log into the file, and that must be the follower's.
+        readers.refuseAll();
         backlog.close();
         thread.interrupt();
         try {

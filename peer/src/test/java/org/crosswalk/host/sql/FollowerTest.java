@@ -34,6 +34,8 @@ import org.crosswalk.model.value.Value;
 import org.crosswalk.tools.cli.LoopDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
@@ -343,6 +345,78 @@ class FollowerTest {
             }
             running.remove().finish();
             assertThat(longestLog).as("of 160 MB that were written").isLessThan(64 << 20);
+        }
+    }
+
+    @Test
+    void slowQueriesThatAlwaysOverlapDoNotKeepItFromBeingSaved() throws Exception {
+        try (SqlTables tables = engine.open(folder)) {
+            SlowQuery earlier = new SlowQuery(tables);
+            // Whenever a step is applied, a query runs that began before it.
+            for (int round = 0; round < 40 && tables.durableStep() == 0; round++) {
+                tables.publish(engine.step(students(round, 1)));
+                SlowQuery later = new SlowQuery(tables);
+                tables.publish(engine.step(students(round, 1)));
+                earlier.finish();
+                earlier = later;
+                Thread.sleep(50);
+            }
+            long saved = tables.durableStep();
+            earlier.finish();
+
+            assertThat(saved).isPositive();
+        }
+    }
+
+    @Test
+    void closingBreaksOffASlowQueryAndKeepsTheFile() throws Exception {
+        SlowQuery slow;
+        try (SqlTables tables = new SqlTables(folder, FakeEngine.NORTH, 1, 0, engine, Duration.ofHours(1), LIMIT)) {
+            tables.publish(engine.step(students(1, 3)));
+            slow = new SlowQuery(tables);
+        }
+        engine.forgotten = engine.lastStep();
+
+        assertThat(folder.resolve("tables.db-wal")).doesNotExist();
+        assertThatThrownBy(slow::finish)
+                .hasRootCauseMessage(QueryException.closed().getMessage());
+        assertCount(engine.open(folder), 3);
+        assertThat(engine.pagesRead).as("it is not rebuilt").hasValue(0);
+    }
+
+    @Test
+    void itIsRebuiltIfTheDiskHasNoRoomBesideTheSavedCopy() throws Exception {
+        LoopDisk disk = LoopDisk.mount(folder.resolve("image"), folder.resolve("disk"));
+        try {
+            try (SqlTables tables = engine.open(disk.folder())) {
+                tables.publish(engine.step(IntStream.range(0, 40)
+                        .mapToObj(id -> put("student", id, "n".repeat(100_000)))
+                        .toArray(Step.Change[]::new)));
+                await("it is saved", () -> tables.durableStep() == 1);
+            }
+            engine.step(
+                    IntStream.range(1, 40).mapToObj(id -> remove("student", id)).toArray(Step.Change[]::new));
+            Files.delete(disk.folder().resolve("tables.db"));
+            Files.delete(disk.folder().resolve("tables.db" + Checksums.SUFFIX));
+            disk.fillUpTo(2 << 20);
+
+            assertCount(engine.open(disk.folder()), 1);
+        } finally {
+            disk.unmount();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void otherProgramsStayLockedOutAfterASaving() throws Exception {
+        try (SqlTables tables = engine.open(folder)) {
+            tables.publish(engine.step(students(1, 3)));
+            await("it is saved", () -> tables.durableStep() == 1);
+
+            String inode = ":" + Files.getAttribute(file(), "unix:ino") + " ";
+            assertThat(Files.readAllLines(Path.of("/proc/locks")))
+                    .anyMatch(lock ->
+                            lock.contains(" WRITE " + ProcessHandle.current().pid() + " ") && lock.contains(inode));
         }
     }
 
