@@ -55,7 +55,21 @@ final class Desk {
     }
 
     Value id(Name name) {
-        return rows.getOrDefault(name, Map.of()).getOrDefault("id", Value.NULL);
+        return cell(name, Kind.ID);
+    }
+
+    Value cell(Name name, String column) {
+        return rows.getOrDefault(name, Map.of()).getOrDefault(column, Value.NULL);
+    }
+
+    /** As {@link #spell}, at a campus of any shape. One that is flat writes a student's name on each of her exams. */
+    List<Edit> spellAll(Act act, Register before, Value newId) {
+        return shape == Shape.FLAT && act.verb() == Act.Verb.SET && act.cells().containsKey(Kind.NAME)
+                ? before.rows().keySet().stream()
+                        .filter(exam -> exam.parents().contains(act.row()))
+                        .map(exam -> spell(new Act(Act.Verb.SET, exam, act.cells()), before, newId))
+                        .toList()
+                : List.of(spell(act, before, newId));
     }
 
     /** {@code before} is what the peer shows, and {@code newId} one that nobody has used. */

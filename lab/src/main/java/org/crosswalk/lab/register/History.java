@@ -25,7 +25,7 @@ record History(Consortium consortium, List<Turn> turns) {
                         .toList());
     }
 
-    /** Itself without one turn, or without one edit of a turn; the last first. */
+    /** Itself without one turn, or without one edit of a turn, the last first; then on a simpler network. */
     List<History> shorter() {
         List<History> all = new ArrayList<>();
         for (int i = turns.size() - 1; i >= 0; i--) {
@@ -35,6 +35,11 @@ record History(Consortium consortium, List<Turn> turns) {
                 List<Turn> others = new ArrayList<>(turns);
                 others.set(i, new Turn(turn.peer(), turn.deed(), without(turn.acts(), act)));
                 all.add(new History(consortium, others));
+            }
+        }
+        for (Consortium simpler : consortium.simpler()) {
+            if (turns.stream().allMatch(turn -> simpler.shapes().containsKey(turn.peer()))) {
+                all.add(new History(simpler, turns));
             }
         }
         return all;

@@ -6,12 +6,20 @@ import java.util.Locale;
 
 /** A table that every campus has. */
 enum Kind {
-    STUDENT(ImmutableList.of("no"), ImmutableList.of("name", Kind.TRACER)),
+    STUDENT(ImmutableList.of("no"), ImmutableList.of(Kind.NAME, Kind.TRACER)),
     COURSE(ImmutableList.of("code"), ImmutableList.of("title", Kind.TRACER)),
     EXAM(ImmutableList.of("student", "course"), ImmutableList.of("grade", "remark", Kind.TRACER));
 
     /** The last cell of each row. Nobody edits it. */
     static final String TRACER = "tracer";
+
+    /** Of a student. */
+    static final String NAME = "name";
+
+    static final String ID = "id";
+
+    /** A column of each table that no mapping reads or writes. */
+    static final String NOTE = "note";
 
     static final List<Kind> PARENTS = List.of(STUDENT, COURSE);
 

@@ -1,11 +1,16 @@
 package org.crosswalk.lab.register;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
@@ -28,6 +33,19 @@ public final class OneDatabaseCommand implements Callable<Integer> {
     @Option(names = "--judge", description = "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     private Judge judge = Judge.ONE_DATABASE;
 
+    @Option(
+            names = "--features",
+            split = ",",
+            paramLabel = "FEATURE",
+            description = "For LEDGER, each seed draws some of these (default: all of ${COMPLETION-CANDIDATES}).")
+    private Set<Feature> features = EnumSet.allOf(Feature.class);
+
+    @Option(names = "--without", split = ",", paramLabel = "FEATURE", description = "No seed draws these.")
+    private Set<Feature> without = new HashSet<>();
+
+    @Option(names = "--with", split = ",", paramLabel = "FEATURE", description = "Every seed has these.")
+    private Set<Feature> with = new HashSet<>();
+
     @Option(names = "--seeds", paramLabel = "N", description = "How many (default: ${DEFAULT-VALUE}).")
     private int seeds = 100;
 
@@ -37,17 +55,23 @@ public final class OneDatabaseCommand implements Callable<Integer> {
     @Option(
             names = "--show",
             paramLabel = "N",
-            description = "Shrink and print the first N failures (default: ${DEFAULT-VALUE}).")
+            description = "Shrink and print the first N failures, the shortest first (default: ${DEFAULT-VALUE}).")
     private int show = 1;
 
     @Override
     public Integer call() throws IOException {
-        int failed = files.isEmpty() ? report(mix.name(), seed -> judge.draw(mix, seed)) : 0;
+        int failed = files.isEmpty() ? report(judge.name(), this::draw) : 0;
         for (Path file : files) {
             History history = History.parse(Files.readString(file));
             failed += report(file.toString(), _ -> history);
         }
         return failed == 0 ? 0 : 1;
+    }
+
+    private History draw(long seed) {
+        return judge == Judge.LEDGER
+                ? LedgerHistory.of(Sets.difference(features, without), with, seed)
+                : judge.draw(mix, seed);
     }
 
     private int report(String title, LongFunction<History> histories) {
@@ -65,6 +89,8 @@ public final class OneDatabaseCommand implements Callable<Integer> {
                 .forEach((kind, some) -> System.out.println("  " + kind + ": " + some));
         failures.subList(0, Math.min(show, failures.size())).parallelStream()
                 .map(Failure::shrunk)
+                .sorted(Comparator.comparing(
+                        failure -> failure.history().turns().size()))
                 .forEachOrdered(System.out::println);
         return failures.size();
     }

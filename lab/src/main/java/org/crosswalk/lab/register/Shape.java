@@ -15,7 +15,12 @@ enum Shape {
     /** Students and courses have ids, but exams name them by number and code. */
     BY_CODE(true, false, false),
     /** Only exams have ids. */
-    NUMBERED(false, false, true);
+    NUMBERED(false, false, true),
+    /** By numbers and codes, with the student's name on each of her exams and not on her own row. */
+    FLAT(false, false, false);
+
+    /** Those that keep all that they are sent. */
+    static final List<Shape> LOSSLESS = List.of(NATURAL, SURROGATE, SERIAL, BY_CODE, NUMBERED);
 
     private final boolean parentsHaveIds;
     final boolean refersById;
@@ -34,11 +39,12 @@ enum Shape {
     String schema() {
         return parent(Kind.STUDENT)
                 + parent(Kind.COURSE)
-                + "CREATE TABLE exam (%s%s, %s, grade INTEGER, remark TEXT, tracer TEXT, %s (student, course));"
+                + "CREATE TABLE exam (%s%s, %s, grade INTEGER, remark TEXT, tracer TEXT, note TEXT, %s%s (student, course));"
                         .formatted(
                                 examsHaveIds ? "id INTEGER PRIMARY KEY, " : "",
                                 reference(Kind.STUDENT),
                                 reference(Kind.COURSE),
+                                this == FLAT ? "name TEXT, " : "",
                                 examsHaveIds ? "UNIQUE" : "PRIMARY KEY");
     }
 
@@ -46,7 +52,8 @@ enum Shape {
         String key = parentsHaveIds
                 ? "id INTEGER PRIMARY KEY, " + kind.code() + " TEXT NOT NULL UNIQUE"
                 : kind.code() + " TEXT PRIMARY KEY";
-        return "CREATE TABLE %s (%s, %s TEXT, tracer TEXT); ".formatted(kind, key, kind.cells.getFirst());
+        String cell = this == FLAT && kind == Kind.STUDENT ? "" : kind.cells.getFirst() + " TEXT, ";
+        return "CREATE TABLE %s (%s, %stracer TEXT, note TEXT); ".formatted(kind, key, cell);
     }
 
     String reference(Kind parent) {
@@ -61,6 +68,24 @@ enum Shape {
                 ? String.join(
                         ", ", atom(peer, Kind.STUDENT, suffix, false), atom(peer, Kind.COURSE, suffix, false), row)
                 : row;
+    }
+
+    /** One side of a mapping to or from a campus that is {@link #FLAT}. The name goes with each exam. */
+    String atomsBesideFlat(String peer, Kind kind, String suffix) {
+        String student = atom(peer, Kind.STUDENT, suffix, false);
+        return switch (kind) {
+            case STUDENT -> with(student, Kind.TRACER);
+            case COURSE -> atoms(peer, kind, suffix);
+            case EXAM ->
+                this == FLAT
+                        ? with(atoms(peer, kind, suffix), Kind.NAME)
+                        : with(student, Kind.NAME) + ", "
+                                + atoms(peer, kind, suffix).replace(student + ", ", "");
+        };
+    }
+
+    private static String with(String atom, String cell) {
+        return atom.replace(")", ", " + cell + ": " + cell + ")");
     }
 
     String atom(String peer, Kind kind, String suffix, boolean withCells) {

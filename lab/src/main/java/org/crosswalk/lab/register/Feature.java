@@ -1,0 +1,29 @@
+package org.crosswalk.lab.register;
+
+/** What a history for the {@link Ledger} may have, beside inserts, updates and an author's fresh numbers and codes. */
+enum Feature {
+    /** One peer is offline, and both sides go on. */
+    OUTAGES,
+    /** Two are. */
+    TWO_AWAY,
+    /** A peer renames students and courses that it has not entered. */
+    OTHERS_NAMES,
+    /** A number or code that was given up is used again. */
+    REUSE,
+    SWAPS,
+    /** Exams go to other students and courses. */
+    MOVES,
+    /** Ids are filled in and changed. */
+    IDS,
+    DELETES,
+    NULLS,
+    UNDOS,
+    /** The first campus sends only the students that it has enrolled. */
+    VISITS,
+    /** Two peers enter one row, unaware of each other. */
+    SHARED,
+    /** One campus keeps the student's name on each exam. */
+    FLAT,
+    /** Mappings lead only one way, in a ring or with no way back. */
+    ONE_WAY
+}
