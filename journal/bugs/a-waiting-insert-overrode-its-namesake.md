@@ -4,6 +4,6 @@
 
 **Cause.** An insert that joins a row by its `UNIQUE` name replaces the values that show there, since a client of the peer has seen them. PostgreSQL had not.
 
-**Not fixed.** The test is expected to fail.
+**Fix.** An `expect` with `or_merge` says all that its author had of that row, so the row replaces nothing in those that it joins. `attach` now sends one for each insert that can meet a namesake. An update that gives a row another's name had the same fault. Such a commit can then be dated back too, since it no longer has to follow the values that it replaced.
 
-**Test.** `AttachedNamesakesTest.aWaitingInsertOverridesNoValueOfHigherRank` and `aWaitingInsertOverridesNoLaterValue`.
+**Test.** `AttachedNamesakesTest.aWaitingInsertOverridesNoValueOfHigherRank`, `aWaitingInsertOverridesNoLaterValue` and `aRowThatGetsAnUnseenOnesNameCompetesWithItAndOutlastsIt`.

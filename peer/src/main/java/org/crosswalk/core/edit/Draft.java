@@ -50,6 +50,11 @@ final class Draft {
     @Nullable
     Map<Integer, Value> seen = Map.of();
 
+    /** Its author has seen none of the rows that it becomes one with. */
+    boolean meetsOnlyUnseen;
+    /** There are such rows, so their values may beat the typed ones. */
+    boolean hasUnseenRivals;
+
     /** Its author has known it as one row, however many peers have entered it. */
     boolean isRecognised;
 

@@ -233,6 +233,7 @@ public final class Editor implements VisibleRows {
         boolean isReplaced = draft.base != null && shown.equals(draft.base.values()[column]);
         return shown.equals(typed)
                 || draft.outdated(column) != null
+                || (draft.hasUnseenRivals && draft.rel.keyPlace[column] < 0)
                 || typed instanceof Value.Placeholder
                 || (!isReplaced
                         && (!typed.isReal()

@@ -78,6 +78,7 @@ final class OwnEvents {
     /** {@code met} are the rows that it becomes one with. */
     private void log(Draft draft, List<Image> met) {
         int before = changes.size();
+        draft.hasUnseenRivals = draft.meetsOnlyUnseen && !met.isEmpty();
         if (draft.isDeleted && draft.rel.naming() == null) {
             met.forEach(row -> delete(draft, row));
         } else if (!met.isEmpty() || draft.isParting()) {
@@ -241,7 +242,7 @@ final class OwnEvents {
     }
 
     private Cell typedOver(Cell typed, Draft draft, List<Image> met, int column) {
-        List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream())
+        List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream().filter(_ -> !draft.meetsOnlyUnseen))
                 .flatMap(row -> row.cells().get(column).stream())
                 .toList();
         return Seen.typedOver(typed, values, plan.atlas);
@@ -332,7 +333,7 @@ final class OwnEvents {
 
     /** A value that another peer has given too replaces nothing. */
     private Tau sawInJoined(List<Image> met, Draft draft, int column) {
-        return met.isEmpty()
+        return met.isEmpty() || draft.meetsOnlyUnseen
                 ? Tau.NONE
                 : met.stream()
                         .filter(row -> !row.values()[column].equals(draft.values[column])

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -206,13 +207,22 @@ final class Edits {
     private void addInsert(RowChange insert, List<Edit> edits) {
         Table table = insert.shared().table();
         List<Value> row = Objects.requireNonNull(insert.after());
-        if (hasRow(insert)) {
+        // A row that gives up this key has an expect already.
+        if (hasRow(insert) || (mayMeetANamesake(table) && !known.contains(insert.key()))) {
             edits.add(new Edit.Expect(table, insert.key().values(), null, true, null));
+        }
+        if (hasRow(insert)) {
             edits.add(new Edit.Upsert(
                     table, SharedTable.cells(row, i -> row.get(i).isReal())));
         } else {
             edits.add(new Edit.Insert(table, SharedTable.cells(row, _ -> true)));
         }
+    }
+
+    /** Under another key: by its own name, or by a parent's. */
+    private static boolean mayMeetANamesake(Table table) {
+        return !table.uniques().isEmpty()
+                || table.foreignKeys().stream().anyMatch(key -> !Collections.disjoint(key.columns(), table.key()));
     }
 
     private static Edit edit(RowChange change) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's database has taken a slip back, and its peer has not heard that yet. Meanwhile south rightly uses that name. */
 class AttachedNamesakesTest extends WithLikeCampuses {
@@ -34,15 +33,34 @@ class AttachedNamesakesTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("an insert replaces the values of a row that it joins by name")
     void aWaitingInsertOverridesNoValueOfHigherRank() throws Exception {
         enterOneExamAtBoth("north", "south");
     }
 
     @Test
-    @ExpectedToFail("an insert replaces the values of a row that it joins by name")
     void aWaitingInsertOverridesNoLaterValue() throws Exception {
         enterOneExamAtBoth("south", "north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO student (number, name) VALUES ('S1', 'Anne')",
+                "UPDATE student SET number = 'S1', name = 'Anne'",
+                "DELETE FROM student; INSERT INTO student VALUES (1, 'S1', 'Anne')"
+            })
+    void aRowThatGetsAnUnseenOnesNameCompetesWithItAndOutlastsIt(String waiting) throws Exception {
+        String name = "SELECT name FROM student WHERE number = 'S1'";
+        north("INSERT INTO student (number, name) VALUES ('S0', 'Nan')");
+        attach("north");
+        stopAttach("north");
+        north(waiting);
+        south("INSERT INTO student (id, number, name) VALUES (50, 'S1', 'Ann')");
+        attach("north");
+        assertThat(north(name + "; TABLE crosswalk.held")).isEqualTo("Ann");
+
+        south("DELETE FROM student WHERE id = 50");
+        awaitRows("north", name, "Anne");
     }
 
     private void enterOneExamAtBoth(String stopped, String other) throws Exception {
