@@ -51,12 +51,17 @@ public final class Chronicle {
         Iterator<List<HistoryQuery.Entry>> entries = Iterators.concat(Iterators.transform(
                 found,
                 some -> chronicle.entries(some.stream()
-                        .filter(one -> one.change().isChange() && cursor(one).compareTo(after) > 0)
+                        .filter(one -> cursor(one).compareTo(after) > 0)
+                        .filter(one -> one.change().isChange() || chronicle.isReplacement(one))
                         .toList())));
         return Iterators.transform(entries, some -> {
             sources.rows().trim();
             return some;
         });
+    }
+
+    private boolean isReplacement(Difference difference) {
+        return question.tellsReplacements() && moves.isReplacement(difference);
     }
 
     private static String cursor(Difference difference) {
@@ -166,6 +171,7 @@ public final class Chronicle {
                 new Step.Change(table, difference.row().key(), read(change.before())),
                 new Step.Change(table, difference.row().key(), read(change.after())),
                 movedFrom,
+                isReplacement(difference),
                 cursor(difference));
     }
 

@@ -76,6 +76,20 @@ final class Moves {
         };
     }
 
+    /** Whether its key has had one row before it, and another afterwards. */
+    boolean isReplacement(Difference difference) {
+        Rel rel = sources.plan().rels.get(difference.row().table());
+        List<Value> key = difference.row().key();
+        ListedChange change = difference.change();
+        PastRows past = new PastRows(sources, change.at());
+        return change.before() != null
+                && change.after() != null
+                && mayHaveBegun(rel, key, change.at())
+                && past.before(change.at()).image(rel, key) instanceof Image was
+                && past.after(change.at()).image(rel, key) instanceof Image is
+                && !isOneRow(was, is);
+    }
+
     /** Spares most updates a fold of their row's past, which is long if they are many. */
     private boolean mayHaveBegun(Rel rel, List<Value> key, Tau txn) {
         for (List<Value> spelling : sources.visibility().tables().spellings(rel, rel.key, key)) {

@@ -34,7 +34,7 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
 
     @Override
     public CompletableFuture<Reply> answer(Request request) throws IOException {
-        request.allowParameters("table", "key", "user", "since", "until", "limit", "after");
+        request.allowParameters("table", "key", "user", "since", "until", "limit", "after", "replacements");
         String key = request.parameter("key");
         String name = key == null ? request.parameter("table") : request.requiredParameter("table");
         Table table = name == null ? null : request.readableTable(peer, name);
@@ -44,7 +44,8 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
                 request.parameter("user"),
                 request.parameter("since") instanceof String since ? time(since, 0) : Instant.EPOCH,
                 request.parameter("until") instanceof String until ? time(until, 1) : FOR_EVER,
-                request.parameter("after"));
+                request.parameter("after"),
+                request.rights() == null && "true".equals(request.parameter("replacements")));
         int limit = StateEndpoints.limit(request);
         return searches.run(request, engine -> new Page(entries(engine, question), request.rights(), limit))
                 .thenApply(page -> Reply.json(200, page::write));
@@ -143,6 +144,9 @@ record HistoryEndpoint(Peer peer, Searches searches) implements ApiRoute.Endpoin
                 if (entry.movedFrom() instanceof Step.Change old && old.row() != null) {
                     out.writeFieldName("moved_from");
                     ValueJson.writeKey(out, old.table(), old.key());
+                }
+                if (entry.isReplacement()) {
+                    out.writeBooleanField("replacement", true);
                 }
                 RightsInJson.hidden(
                         out,

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param key only with a table
  * @param until the first moment that is left out
  * @param after the cursor of the last entry that the client has
+ * @param tellsReplacements it also asks where a row has taken the key of another in one transaction, even with the same values
  */
 public record HistoryQuery(
         @Nullable Table table,
@@ -21,12 +22,23 @@ public record HistoryQuery(
         @Nullable String user,
         Instant since,
         Instant until,
-        @Nullable String after) {
+        @Nullable String after,
+        boolean tellsReplacements) {
+    public HistoryQuery(
+            @Nullable Table table,
+            @Nullable List<Value> key,
+            @Nullable String user,
+            Instant since,
+            Instant until,
+            @Nullable String after) {
+        this(table, key, user, since, until, after, false);
+    }
 
     /**
      * What one transaction did to one row. {@code before} and {@code after} have the same table and key.
      *
      * @param movedFrom if the row has come from another key: the row under that one
+     * @param isReplacement the two are different rows. False unless that was asked
      */
     public record Entry(
             String transaction,
@@ -35,6 +47,7 @@ public record HistoryQuery(
             Step.Change before,
             Step.Change after,
             Step.@Nullable Change movedFrom,
+            boolean isReplacement,
             String cursor) {
         /** As somebody sees it who sees each row in this form. */
         public Entry map(UnaryOperator<Step.Change> form) {
@@ -45,15 +58,16 @@ public record HistoryQuery(
                     form.apply(before),
                     form.apply(after),
                     movedFrom == null ? null : form.apply(movedFrom),
+                    isReplacement,
                     cursor);
         }
 
         public boolean isChange() {
-            return !Objects.equals(before.row(), after.row());
+            return isReplacement || !Objects.equals(before.row(), after.row());
         }
     }
 
     public HistoryQuery about(@Nullable Table otherTable, @Nullable List<Value> otherKey) {
-        return new HistoryQuery(otherTable, otherKey, user, since, until, after);
+        return new HistoryQuery(otherTable, otherKey, user, since, until, after, tellsReplacements);
     }
 }

@@ -12,7 +12,7 @@ import org.crosswalk.model.value.Tau;
 
 /**
  * Finds, where the stream of changes is lost, the keys that have passed to rows which PostgreSQL cannot have had, whatever their values. Such a
- * key has been empty, and its row was entered, after the latest transaction that has arrived.
+ * key has been empty, if only within a transaction, and its row was entered, after the latest transaction that has arrived.
  */
 final class LaterRows {
     /** Of one table. Values decide for the rest. */
@@ -51,11 +51,12 @@ final class LaterRows {
                     Instant.ofEpochMilli(Tau.stamp(seen, 0).wallMs()),
                     past -> {
                         RowKey key = past.change().key();
-                        if (past.change().after() == null) {
-                            if (emptied.size() < MOST_KEYS) {
-                                emptied.add(key);
-                            }
-                        } else if (past.change().before() == null || past.movedFrom() != null) {
+                        boolean isGone = past.change().after() == null;
+                        boolean isRetyped = past.isReplacement() && past.movedFrom() == null;
+                        if ((isGone || isRetyped) && emptied.size() < MOST_KEYS) {
+                            emptied.add(key);
+                        }
+                        if (!isGone && (isRetyped || past.change().before() == null || past.movedFrom() != null)) {
                             firstKeys.compute(
                                     key,
                                     (_, _) -> past.movedFrom() instanceof RowKey old

@@ -44,7 +44,8 @@ record PeerRows(RemoteTables remote) {
             String transaction,
             Instant time,
             RowChange change,
-            @Nullable RowKey movedFrom) {}
+            @Nullable RowKey movedFrom,
+            boolean isReplacement) {}
 
     interface Reader {
         void read(List<RowChange> rows) throws SQLException, IOException, InterruptedException;
@@ -116,8 +117,9 @@ record PeerRows(RemoteTables remote) {
                 .toList();
     }
 
+    /** Only this tells of replacements. */
     void historySince(SharedTable shared, Instant time, Consumer<Past> entries) throws IOException {
-        history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY)), entries);
+        history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY), "replacements", "true"), entries);
     }
 
     private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException {
@@ -144,7 +146,8 @@ record PeerRows(RemoteTables remote) {
                                     ? new RowKey(
                                             shared.table().name(),
                                             ChangeJson.values(shared, shared.key(), entry.path("moved_from")))
-                                    : null));
+                                    : null,
+                            entry.path("replacement").asBoolean()));
                 }
                 question.compute("after", (_, _) -> page.path("next").textValue());
             } while (question.containsKey("after"));

@@ -6,12 +6,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer no longer has the steps that would tell which row is which. */
 class AttachedAfterLongStopTest extends WithLikeCampuses {
     private static final String EDITS =
             "UPDATE guest SET by_north = 'late'; COMMIT; INSERT INTO visit (guest, term) VALUES ('S1', 1)";
+    private static final String RETYPE = "DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Ann')";
     private static final String ALL =
             "SELECT g.name, g.by_north, remark, term FROM guest g LEFT JOIN visit ON guest = number";
 
@@ -28,6 +28,26 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
     void aLaterRowWithTheSameValuesGetsNothingOfTheFirst(String waiting) throws Exception {
         south("DELETE FROM guest");
         south("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
+
+        assertThatAnnHasNothingAfter(waiting);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT", EDITS, "DELETE FROM guest"})
+    void aRowThatOneTransactionRetypesGetsNothingOfTheFirst(String waiting) throws Exception {
+        south(RETYPE);
+
+        assertThatAnnHasNothingAfter(waiting);
+    }
+
+    @Test
+    void aRowWhoseRetypingIsUndoneIsTheSame() throws Exception {
+        registry.ok("undo", registry.commit("south", "BEGIN; " + RETYPE + "; COMMIT"));
+
+        assertThatAnnHasAll();
+    }
+
+    private void assertThatAnnHasNothingAfter(String waiting) throws Exception {
         north(waiting);
         attach("north");
 
@@ -35,15 +55,6 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         assertThat(north("SELECT count(*) FROM crosswalk.orphaned")).isEqualTo(waiting.equals(EDITS) ? "2" : "0");
         assertThat(north("SELECT cells ->> 'remark' FROM crosswalk.set_aside"))
                 .isEqualTo(waiting.startsWith("DELETE") ? "" : "of the first");
-    }
-
-    @Test
-    @ExpectedToFail("the key was never empty, so values decide")
-    void aRowThatOneTransactionRetypesGetsNothingOfTheFirst() throws Exception {
-        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
-        attach("north");
-
-        assertThat(north(ALL)).isEqualTo("Ann|||");
     }
 
     @Test
@@ -60,6 +71,23 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         south("UPDATE guest SET number = 'S1'");
 
         assertThatAnnHasAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"student SET number = 'S2'", "student SET id = 8", "exam SET term = 2", "exam SET id = 8"})
+    void aRowWithAnIdIsTheSameAfterANewNameOrIdAtItsHome(String change) throws Exception {
+        north("ALTER TABLE student ADD remark text; ALTER TABLE exam ADD remark text");
+        south("INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
+        attach("north");
+        awaitRows("north", EXAMS, "S1|Ann|1|");
+        north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
+        stopForLong();
+
+        south("UPDATE " + change);
+        north("UPDATE exam SET by_north = 'late'");
+        attach("north");
+
+        assertThat(north("SELECT s.remark, e.remark, e.by_north FROM student s, exam e")).isEqualTo("hers|its|late");
     }
 
     private void assertThatAnnHasAll() throws Exception {
