@@ -223,6 +223,7 @@ paths:
         - {name: user, in: query, schema: {type: string}}
         - {name: since, in: query, description: A date or a time. Without an offset it is UTC., schema: {type: string}}
         - {name: until, in: query, description: "Up to this time, or to the end of this day.", schema: {type: string}}
+        - {name: replacements, in: query, description: "Also where a row has taken the key of one with the same values. A person's token ignores it.", schema: {type: boolean}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}}
         - {name: after, in: query, description: The next of the page before., schema: {type: string}}
       responses:
@@ -250,6 +251,7 @@ paths:
                         before: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
                         after: {oneOf: [{$ref: "#/components/schemas/Cells"}, {type: "null"}]}
                         moved_from: {$ref: "#/components/schemas/Cells", description: The key that the row in `after` had until then.}
+                        replacement: {type: boolean, description: "With `replacements`: `before` and `after` are different rows."}
                         hidden_before: {$ref: "#/components/schemas/Names", description: The columns that are null because a person may not read them in this row.}
                         hidden_after: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}

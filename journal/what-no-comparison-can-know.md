@@ -4,7 +4,7 @@ In each of these pairs, two histories leave `attach` the same input, and call fo
 
 | input | one history | the other | the rule | test |
 |---|---|---|---|---|
-| No log. (S1, Ann) has become (S1, Bob) and (S7, Ann) | Ann gets S7, and Bob is entered | S1's name is corrected, and another Ann is entered | The key is the name, so edits stay with S1 | `AttachedKeysTest` runs both. That the first is neither held nor listed is [an open bug](bugs/open-limits-of-attach.md) |
+| No log. (S1, Ann) has become (S1, Bob) and (S7, Ann) | Ann gets S7, and Bob is entered | S1's name is corrected, and another Ann is entered | `attach` [stops](bugs/a-number-passed-on-without-the-log-took-edits-along.md), until the change is taken back and repeated with the log | `AttachedWithoutTheLogTest` runs both |
 | Detached. (1, L101, 6) has become (1, A200, 6) | The code is corrected | A reload drops L101, and gives its id to A200 | Held, until the administrator says which | `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated`, `AttachedAgainTest` |
 | Detached. (3, Cy) has become (3, New), and its origin has deleted it | Cy's name is corrected | Cy is deleted here too, and New is entered | A new row if most values differ; otherwise listed as orphaned | `AttachedAgainTest` |
 | The log deletes (S1, term 1, Bob) and inserts (S1, term 2, Ann) | One `UPDATE`, across partitions | A `DELETE` and an `INSERT` | Two rows. Another campus's unseen edit goes with the first, as at any delete | `AttachedKeysTest.aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo` shows that the messages are the same bytes |

@@ -89,7 +89,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
             try (Slot slot = new Slot(database, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
-                exchange(remote, outbox, new Capture(outbox, marker, slot), reporter);
+                exchange(remote, outbox, new Capture(outbox, marker, slot, new PeerRows(remote)), reporter);
             } catch (Shape.ChangedException _) {
                 progress.note("A shared table or one of its rules has changed.");
             } catch (Slot.GapException e) {

@@ -29,9 +29,11 @@ final class Capture implements Lane {
     private final Installation installation;
     private final Slot slot;
     private final Outbox outbox;
+    private final PeerRows peer;
     private final Map<UUID, Changes> unsent = new LinkedHashMap<>();
 
-    Capture(Outbox outbox, Session marker, Slot slot) {
+    Capture(Outbox outbox, Session marker, Slot slot, PeerRows peer) {
+        this.peer = peer;
         this.session = outbox.session();
         this.installation = outbox.installation();
         this.marker = marker;
@@ -119,7 +121,7 @@ final class Capture implements Lane {
             session.writeBases(Changes.inTurn(part).list());
             outbox.add(UUID.randomUUID(), part, source);
         });
-        int parts = (source == Outbox.Source.FIRST_COPY ? differences.inSmallParts() : differences)
+        int parts = (source == Outbox.Source.FIRST_COPY ? differences.inSmallParts() : differences.checkedBy(new PassedNames(outbox, peer, trail)))
                 .read("Reading PostgreSQL", reporter);
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.
         outbox.setInParts(outbox.isInParts() || (parts > 1 && source != Outbox.Source.FIRST_COPY));

@@ -23,6 +23,11 @@ final class Differences {
         void read(List<Changes> part) throws SQLException, IOException, InterruptedException;
     }
 
+    interface Check {
+        /** @param pairs see {@link Pairing#pairs} */
+        void require(SharedTable shared, String pairs) throws SQLException, IOException;
+    }
+
     /** A reference to a table that comes later, or to its own, is set when all rows are there. */
     private enum Pass {
         DELETES,
@@ -40,6 +45,7 @@ final class Differences {
     private final List<Changes> waiting = new ArrayList<>();
     private final int rowsOfAPart;
 
+    private Check check = (_, _) -> {};
     private double room;
     private long done;
     private int parts;
@@ -59,12 +65,19 @@ final class Differences {
         return this;
     }
 
+    /** All tables are checked before any part is read. */
+    Differences checkedBy(Check ofPairs) {
+        check = ofPairs;
+        return this;
+    }
+
     /** Gives the number of parts. */
     int read(String activity, Reporter reporter) throws SQLException, IOException, InterruptedException {
         SequencedMap<SharedTable, String> pairs = new LinkedHashMap<>();
         long count = 0;
         for (SharedTable shared : tables) {
             if (pairing.pairs(shared) instanceof String relation) {
+                check.require(shared, relation);
                 pairs.put(shared, relation);
                 count += Long.parseLong(
                         session.texts("SELECT count(*) FROM " + relation + " p").getFirst());

@@ -2,13 +2,11 @@ package org.crosswalk.tools.postgres;
 
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.crosswalk.model.value.Tau;
 
 /**
  * Finds, where the stream of changes is lost, the keys that have passed to rows which PostgreSQL cannot have had, whatever their values. Such a
@@ -48,7 +46,7 @@ final class LaterRows {
         if (seen > 0) {
             peer.historySince(
                     installation.table(table),
-                    Instant.ofEpochMilli(Tau.stamp(seen, 0).wallMs()),
+                    seen,
                     past -> {
                         RowKey key = past.change().key();
                         boolean isGone = past.change().after() == null;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -79,11 +80,7 @@ final class Pairing {
     /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Null if there are none. */
     @Nullable
     String pairs(SharedTable shared) throws SQLException {
-        // In the hope of an early difference, the planner would read one relation again for each row of the other.
-        session.run("SET LOCAL enable_nestloop = off");
-        String pairs = find(shared);
-        session.run("SET LOCAL enable_nestloop = on");
-        return pairs;
+        return session.withoutNestedLoops(() -> Optional.ofNullable(find(shared))).orElse(null);
     }
 
     private @Nullable String find(SharedTable shared) throws SQLException {

@@ -32,6 +32,7 @@ import org.crosswalk.host.json.Json;
 import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +119,8 @@ record PeerRows(RemoteTables remote) {
     }
 
     /** Only this tells of replacements. */
-    void historySince(SharedTable shared, Instant time, Consumer<Past> entries) throws IOException {
+    void historySince(SharedTable shared, long transaction, Consumer<Past> entries) throws IOException {
+        Instant time = Instant.ofEpochMilli(Tau.stamp(transaction, 0).wallMs());
         history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY), "replacements", "true"), entries);
     }
 

@@ -51,6 +51,10 @@ final class Session implements AutoCloseable {
         void run() throws SQLException, E;
     }
 
+    interface Question<T> {
+        T ask() throws SQLException;
+    }
+
     interface WorkOn<T> {
         void run(List<T> some) throws SQLException;
     }
@@ -142,6 +146,14 @@ final class Session implements AutoCloseable {
         run("SELECT set_config('TimeZone', ?, true)", zone);
         work.run();
         run("SET LOCAL TimeZone = 'UTC'");
+    }
+
+    /** For joins of whole tables. In the hope of an early answer, the planner would read one again for each row of the other. */
+    <T> T withoutNestedLoops(Question<T> question) throws SQLException {
+        run("SET LOCAL enable_nestloop = off");
+        T answer = question.ask();
+        run("SET LOCAL enable_nestloop = on");
+        return answer;
     }
 
     /** A column's default, so many times. A NULL is an empty text. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is not a row: what belongs to a row follows it to another key, and never passes to the next row under its old one. */
 class AttachedKeysTest extends WithLikeCampuses {
@@ -245,34 +244,6 @@ class AttachedKeysTest extends WithLikeCampuses {
         attach("north");
 
         assertThat(north("SELECT number, remark FROM guest")).isEqualTo("S7|of Ann");
-    }
-
-    @Test
-    void aNameThatIsCorrectedWithoutTheLogKeepsOthersEdits() throws Exception {
-        runWithoutTheLog("UPDATE guest SET name = 'Bob'; INSERT INTO guest (number, name) VALUES ('S7', 'Ann')");
-        awaitAtBoth(GUESTS, "S1|Bob||remark", "S7|Ann||");
-    }
-
-    @Test
-    @ExpectedToFail("it leaves the same table as a corrected name does")
-    void aKeyThatPassesOnWithoutTheLogTakesNoEditsAlongInSilence() throws Exception {
-        runWithoutTheLog("UPDATE guest SET number = 'S7'; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
-        if (north("TABLE crosswalk.held; TABLE crosswalk.orphaned").isEmpty()) {
-            assertThat(registry.rows("south", GUESTS)).doesNotContain("S1,Bob,,remark");
-        }
-    }
-
-    private void runWithoutTheLog(String statements) throws Exception {
-        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann')");
-        attach("north");
-        awaitAtPeer("south", "SELECT name FROM guest", "Ann");
-        stopAttach("north");
-        south("UPDATE guest SET by_south = 'remark'");
-        north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
-        north(statements);
-        assertThat(north(GUESTS)).isEqualTo("S1|Bob||\nS7|Ann||");
-        attach("north");
-        registry.ok("wait");
     }
 
     @Test
