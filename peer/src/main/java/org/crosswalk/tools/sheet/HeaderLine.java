@@ -26,8 +26,9 @@ import org.crosswalk.model.value.Values;
  * it do so. If the key is left to be generated, it names all that a new row needs instead. Lines above it are taken for a title.
  *
  * @param columns for each heading, the position of its column in the table, {@link #IGNORED} or {@link #UNNAMED}
+ * @param isQuoted it begins and ends with a quote, as in a file that has them round every cell or every text
  */
-record HeaderLine(int line, CSVFormat format, List<String> headings, List<Integer> columns) {
+record HeaderLine(int line, CSVFormat format, List<String> headings, List<Integer> columns, boolean isQuoted) {
     static final int IGNORED = -2;
     static final int UNNAMED = -1;
 
@@ -35,10 +36,11 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
     private static final int MAX_HEADER_LINES = 20;
     private static final int LOOK_AHEAD_CHARS = 1 << 16;
     private static final List<CSVFormat> FORMATS = List.of(format(','), format(';'), format('\t'), format('|'));
+    private static final HeaderLine NONE = new HeaderLine(1, FORMATS.getFirst(), List.of(), List.of(), false);
 
     /** Leaves the reader at the line after it. */
     static HeaderLine find(BufferedReader in, Table table, SheetOptions options) throws IOException {
-        HeaderLine best = new HeaderLine(1, FORMATS.getFirst(), List.of(), List.of());
+        HeaderLine best = NONE;
         List<String> lines = new ArrayList<>();
         while (lines.size() < MAX_TITLE_LINES && !(best.isEnough(table) && !mayBeTitle(best, in, table, options))) {
             String text = in.readLine();
@@ -55,7 +57,7 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
 
     /** Of the first lines, the one that names most columns, whatever it lacks. */
     static HeaderLine fullest(BufferedReader in, Table table, SheetOptions options) throws IOException {
-        return fullest(new HeaderLine(1, FORMATS.getFirst(), List.of(), List.of()), in, table, options);
+        return fullest(NONE, in, table, options);
     }
 
     private static HeaderLine fullest(HeaderLine header, BufferedReader in, Table table, SheetOptions options)
@@ -76,9 +78,11 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
         int line = lines.size();
         // A heading may be wrapped, and then the header starts some lines above.
         for (int first = Math.max(0, line - MAX_HEADER_LINES); first < line; first++) {
+            String text = String.join("\n", lines.subList(first, line));
+            boolean isQuoted = text.strip().startsWith("\"") && text.strip().endsWith("\"");
             for (CSVFormat format : FORMATS) {
-                List<String> headings = cells(String.join("\n", lines.subList(first, line)), format);
-                HeaderLine candidate = new HeaderLine(line, format, headings, columns(headings, table, options));
+                List<String> headings = cells(text, format);
+                HeaderLine candidate = new HeaderLine(line, format, headings, columns(headings, table, options), isQuoted);
                 best = candidate.beats(best) ? candidate : best;
             }
         }

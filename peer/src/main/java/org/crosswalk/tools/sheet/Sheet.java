@@ -1,5 +1,11 @@
 package org.crosswalk.tools.sheet;
 
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.apache.commons.csv.QuoteMode;
+import com.google.common.base.Strings;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +28,7 @@ final class Sheet implements AutoCloseable {
 
     final HeaderLine header;
 
+    private final Table table;
     private final SheetOptions options;
     private final HeaderLookalikes lookalikes;
     private final SheetText text;
@@ -29,12 +36,14 @@ final class Sheet implements AutoCloseable {
     private final Iterator<CSVRecord> records;
 
     Sheet(Path file, Table table, SheetOptions options) throws IOException {
+        this.table = table;
         this.options = options;
         text = new SheetText(file, options.encoding());
         BufferedReader in = new BufferedReader(text);
         try {
             header = HeaderLine.find(in, table, options);
-            parser = header.format().parse(in);
+            // In this mode a cell with nothing in it is null, and one with only quotes is empty.
+            parser = header.format().builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get().parse(in);
         } catch (IOException | RuntimeException e) {
             in.close();
             throw e;
@@ -58,12 +67,29 @@ final class Sheet implements AutoCloseable {
                         ? new SheetException(line, "a quote is never closed, or text follows its end")
                         : e;
             }
-            List<String> cells = List.of(records.next().values());
+            String[] written = records.next().values();
+            List<String> cells = Stream.of(written).map(Strings::nullToEmpty).toList();
             cells.forEach(cell -> SheetText.checkEncoding(cell, line, options));
             if (!isFiller(cells)) {
-                return new Row(line, lookalikes.read(cells, line));
+                return new Row(line, withEmptyTexts(lookalikes.read(cells, line), written));
             }
         }
+    }
+
+    /** A database writes an empty text as two quotes, and a NULL as nothing. A program that quotes its headings too writes both alike. */
+    private List<String> withEmptyTexts(List<String> cells, String[] written) {
+        List<String> all = new ArrayList<>(cells);
+        for (int i = 0; i < Math.min(written.length, header.columns().size()); i++) {
+            int column = header.columns().get(i);
+            if ("".equals(written[i])
+                    && !header.isQuoted()
+                    && column >= 0
+                    && table.columns().get(column).type().kind() == Type.Kind.TEXT
+                    && !table.generators().containsKey(column)) {
+                all.set(i, Guard.write(new Value.Text("")));
+            }
+        }
+        return all;
     }
 
     private boolean isFiller(List<String> cells) throws IOException {

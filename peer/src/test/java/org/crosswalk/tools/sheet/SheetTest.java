@@ -290,6 +290,30 @@ class SheetTest {
         assertThat(read(tag, csv.toString().getBytes(UTF_8), PLAIN)).isEqualTo(rows);
     }
 
+    @Test
+    void twoQuotesAreAnEmptyTextUnlessTheHeadingsHaveQuotesToo() throws IOException {
+        Table note = NetworkReader.read(Map.of(
+                        "peers/north/peer.toml",
+                        "api = \"127.0.0.1:7001\"",
+                        "peers/north/schema.sql",
+                        "CREATE TABLE note (id INTEGER PRIMARY KEY, given TEXT NOT NULL DEFAULT 'unknown', free TEXT, mark INTEGER);"))
+                .peer("north")
+                .tables()
+                .get("note");
+        Value empty = new Value.Text("");
+        String header = "id,given,free,mark";
+        String rows = "\n1,\"\",\"\",\"\"\n2,\"\",,\n\"\",\"\",\"\",\"\"\n";
+
+        assertThat(read(note, (header + rows).getBytes(UTF_8), PLAIN))
+                .containsExactly(
+                        List.of(new Value.Int(1), empty, empty, Value.NULL),
+                        List.of(new Value.Int(2), empty, Value.NULL, Value.NULL));
+        assertThat(read(note, (header.replaceAll("\\w+", "\"$0\"") + rows).getBytes(UTF_8), PLAIN))
+                .containsExactly(
+                        List.of(new Value.Int(1), Value.NULL, Value.NULL),
+                        List.of(new Value.Int(2), Value.NULL, Value.NULL));
+    }
+
     private List<String> lines(byte[] file, SheetOptions options) throws IOException {
         return read(file, options).stream()
                 .map(row -> String.join("|", row.stream().map(Values::plain).toList()))
