@@ -76,7 +76,8 @@ final class ChangeStream extends ChannelInboundHandlerAdapter implements StepPub
                 && request.headers().containsValue(HttpHeaderNames.PRAGMA, HttpHeaderValues.NO_CACHE, true);
         return new Reply.Stream(
                 TYPE,
-                Map.of("Last-Event-ID", eventId(instance, after)),
+                // By default nginx collects an answer until its buffer is full.
+                Map.of("Last-Event-ID", eventId(instance, after), "X-Accel-Buffering", "no"),
                 channel -> new ChangeStream(channel, instance, after, filter, isEventSource).start());
     }
 

@@ -72,7 +72,7 @@ record Request(
     /** The same, with the parameters that its body has. */
     Request asForm() {
         allowParameters();
-        QueryStringDecoder form = new QueryStringDecoder(new String(body, UTF_8), false);
+        QueryStringDecoder form = QueryStringDecoder.builder().hasPath(false).semicolonIsNormalChar(true).build(new String(body, UTF_8));
         try {
             var _ = form.parameters();
         } catch (IllegalArgumentException _) {

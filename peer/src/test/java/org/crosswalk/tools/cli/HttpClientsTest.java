@@ -180,6 +180,21 @@ class HttpClientsTest {
         }
     }
 
+    @Test
+    void aSemicolonInAFormIsPartOfItsValue() throws Exception {
+        var answer = send(request("/v1/why").POST(HttpRequest.BodyPublishers.ofString("table=no;such&key=%7B%7D")));
+
+        assertThat(answer.body()).contains("no;such");
+    }
+
+    @Test
+    void aProxyIsToldNotToCollectEvents() throws Exception {
+        var answer = http.send(request("/v1/changes").build(), HttpResponse.BodyHandlers.ofInputStream());
+        answer.body().close();
+
+        assertThat(answer.headers().firstValue("X-Accel-Buffering")).hasValue("no");
+    }
+
     private String firstEvent(String path, String lastId) throws Exception {
         try (Stream<String> lines = lines(request(path).header("Last-Event-ID", lastId))) {
             return lines.filter(line -> line.startsWith("data:")).findFirst().orElseThrow();
