@@ -89,7 +89,7 @@ public final class Catalog {
             // With no path, every name is printed with its schema.
             statement.execute("""
                     SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;
-                    SET search_path = ''; SET standard_conforming_strings = on; SET TimeZone = 'UTC'""");
+                    SET LOCAL search_path = ''; SET LOCAL standard_conforming_strings = on; SET LOCAL TimeZone = 'UTC'""");
             List<Found> all = tables(statement);
             List<Found> chosen = wanted.isEmpty()
                     ? all

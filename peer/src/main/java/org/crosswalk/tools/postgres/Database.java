@@ -1,5 +1,9 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.base.Strings;
+import org.postgresql.PGConnection;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URL;
@@ -42,7 +46,11 @@ public final class Database {
             throw new IllegalArgumentException(
                     "others could see a password in the URL; put it in PGPASSWORD or in ~/.pgpass");
         }
-        place = parts.group("host") + Objects.requireNonNullElse(parts.group("port"), ":5432");
+        String port = Objects.requireNonNullElse(Strings.emptyToNull(environment.get("PGPORT")), "5432");
+        if (parts.group("port") == null && !port.matches("[0-9]{1,5}")) {
+            throw new IllegalArgumentException("PGPORT must be the number of a port");
+        }
+        place = parts.group("host") + Objects.requireNonNullElse(parts.group("port"), ":" + port);
         name = decoded(parts.group("name"));
         for (String setting : List.of("user", "password")) {
             inherit(setting, environment);
@@ -80,6 +88,24 @@ public final class Database {
 
     Connection connect() throws SQLException {
         return connect(Map.of());
+    }
+
+    /**
+     * For a session that changes its settings, which a pool would pass on to the applications. A pool lends its server processes to many
+     * clients, and so greets each with a process id that it has made up.
+     */
+    Connection connectDirectly(Map<String, String> driverOptions) throws SQLException {
+        Connection connection = connect(driverOptions);
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery("SELECT pg_backend_pid()")) {
+            if (!row.next() || row.getInt(1) != connection.unwrap(PGConnection.class).getBackendPID()) {
+                throw new IllegalArgumentException(place + " is a pool such as PgBouncer, which would pass the settings of attach on to your applications; give the host and port of PostgreSQL itself");
+            }
+            return connection;
+        } catch (SQLException | RuntimeException e) {
+            connection.close();
+            throw e;
+        }
     }
 
     Connection connect(Map<String, String> driverOptions) throws SQLException {

@@ -33,15 +33,8 @@ final class Session implements AutoCloseable {
     static final String SETTINGS = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SELECT set_config(name, '0', false) FROM pg_settings
-            WHERE name IN ('statement_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
+            WHERE name IN ('statement_timeout', 'lock_timeout',  'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
             """;
-
-    /** The driver replaces the session's zone with its own. The server's can then be told only from that of its log. */
-    private static final String ZONE = """
-            SELECT coalesce((SELECT substr(setting, 10) FROM pg_db_role_setting, unnest(setconfig) setting
-              WHERE setting LIKE 'TimeZone=%' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-                AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-              ORDER BY setrole DESC, setdatabase DESC LIMIT 1), current_setting('log_timezone'))""";
 
     interface Reader {
         void read(ResultSet row) throws SQLException;
@@ -64,15 +57,17 @@ final class Session implements AutoCloseable {
     private final String zone;
 
     Session(Database database) throws SQLException {
-        // A comparison of large tables is silent for long.
-        connection = database.connect(Map.of(
+        
+zone = ServerZone.of(database);
+// A comparison of large tables is silent for long.
+connection = database.connectDirectly(Map.of(
                 "binaryTransfer", "false", "prepareThreshold", "0", "socketTimeout", "0", "tcpKeepAlive", "true"));
         // With row_security off a policy is an error, where it would make rows look deleted.
         run(SETTINGS + """
                 SET row_security = off; SET jit = off; SET random_page_cost = 1.1; SET synchronous_commit = on; SET cursor_tuple_fraction = 1;
                 SET default_transaction_isolation = 'read committed'""");
         isUnicode = texts("SHOW server_encoding").contains("UTF8");
-        zone = texts(ZONE).getFirst();
+        
         connection.setAutoCommit(false);
     }
 

@@ -102,7 +102,7 @@ final class Slot implements AutoCloseable {
     }
 
     private Connection connect() throws SQLException {
-        connection = database.connect(Map.of(
+        connection = database.connectDirectly(Map.of(
                 "replication",
                 "database",
                 "assumeMinServerVersion",

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.cli;
 
+import java.net.InetAddress;
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -83,6 +85,36 @@ final class Postgres implements AutoCloseable {
         close();
         start();
         return certificate;
+    }
+
+    /** Starts PgBouncer before this server, with one server process for each database, lent for a transaction at a time. The caller ends it. */
+    Process startPool(int poolPort) throws IOException {
+        Optional<Path> program = Stream.of((System.getenv("PATH") + ":/usr/sbin").split(File.pathSeparator))
+                .map(folder -> Path.of(folder, "pgbouncer"))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(program.isPresent() || System.getenv("CI") != null, "PgBouncer is not installed");
+        Path settings = Files.writeString(data.resolveSibling("pool.ini"), """
+                [databases]
+                * = host=127.0.0.1 port=%d user=admin
+                [pgbouncer]
+                listen_addr = 127.0.0.1
+                listen_port = %d
+                unix_socket_dir =
+                auth_type = any
+                pool_mode = transaction
+                default_pool_size = 1
+                ignore_startup_parameters = extra_float_digits
+                """.formatted(port, poolPort));
+        return new ProcessBuilder(asOwner(program.orElseThrow().toString(), "-q", settings.toString())).start();
+    }
+
+    static boolean isListening(int port) {
+        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Debian keeps them off the path. */

@@ -1,0 +1,49 @@
+package org.crosswalk.tools.cli;
+
+import java.sql.Statement;
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.host.process.TestNetwork.await;
+
+import org.crosswalk.host.process.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+/** A campus's pools, replicas, backups and settings go on as they did before its database was attached. */
+class AttachedBesideOtherToolsTest extends WithLikeCampuses {
+    @Test
+    void aPoolIsRefusedAndKeepsItsSettings() throws Exception {
+        north("ALTER DATABASE north SET statement_timeout = '1h'");
+        int port = TestNetwork.freePort();
+        Process pool = postgres.startPool(port);
+        try {
+            await("the pool listens", () -> Postgres.isListening(port));
+            String url = "postgresql://admin@127.0.0.1:" + port + "/north";
+
+            var outcome = registry.run("attach", "north", "--postgres", url);
+
+            assertThat(outcome.err()).contains("is a pool", "give the host and port of PostgreSQL itself");
+            assertThat(postgres.client("psql", "-XAt", "-d", url, "-c", "SHOW session_replication_role", "-c", "SHOW statement_timeout"))
+                    .isEqualTo("origin\n1h\n");
+            assertThat(north("SELECT to_regnamespace('crosswalk')")).isEmpty();
+        } finally {
+            pool.destroyForcibly().waitFor();
+        }
+        attach("north");
+        assertThat(said("north")).contains("Attached");
+    }
+
+    @Test
+    void aLockTimeoutOfTheApplicationsDoesNotKeepItFromStarting() throws Exception {
+        north("ALTER DATABASE north SET lock_timeout = '100ms'");
+        try (Connection job = postgres.connect("south");
+                Statement statement = job.createStatement()) {
+            statement.execute("BEGIN; SELECT pg_current_xact_id()");
+            startAttach("north");
+            awaitRows("north", "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1 second'", "1");
+            statement.execute("COMMIT");
+        }
+        await("attach has started", () -> said("north").contains("Attached"));
+        assertThat(said("north")).doesNotContain("Trying again");
+    }
+
+}
