@@ -242,7 +242,8 @@ final class OwnEvents {
     }
 
     private Cell typedOver(Cell typed, Draft draft, List<Image> met, int column) {
-        List<Cell> values = Stream.concat(Stream.ofNullable(draft.base), met.stream().filter(_ -> !draft.meetsOnlyUnseen))
+        List<Cell> values = Stream.concat(
+                        Stream.ofNullable(draft.base), met.stream().filter(_ -> !draft.meetsOnlyUnseen))
                 .flatMap(row -> row.cells().get(column).stream())
                 .toList();
         return Seen.typedOver(typed, values, plan.atlas);

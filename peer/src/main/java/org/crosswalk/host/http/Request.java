@@ -72,7 +72,10 @@ record Request(
     /** The same, with the parameters that its body has. */
     Request asForm() {
         allowParameters();
-        QueryStringDecoder form = QueryStringDecoder.builder().hasPath(false).semicolonIsNormalChar(true).build(new String(body, UTF_8));
+        QueryStringDecoder form = QueryStringDecoder.builder()
+                .hasPath(false)
+                .semicolonIsNormalChar(true)
+                .build(new String(body, UTF_8));
         try {
             var _ = form.parameters();
         } catch (IllegalArgumentException _) {

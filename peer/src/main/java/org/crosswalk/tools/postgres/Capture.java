@@ -121,7 +121,9 @@ final class Capture implements Lane {
             session.writeBases(Changes.inTurn(part).list());
             outbox.add(UUID.randomUUID(), part, source);
         });
-        int parts = (source == Outbox.Source.FIRST_COPY ? differences.inSmallParts() : differences.checkedBy(new PassedNames(outbox, peer, trail)))
+        int parts = (source == Outbox.Source.FIRST_COPY
+                        ? differences.inSmallParts()
+                        : differences.checkedBy(new PassedNames(outbox, peer, trail)))
                 .read("Reading PostgreSQL", reporter);
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.
         outbox.setInParts(outbox.isInParts() || (parts > 1 && source != Outbox.Source.FIRST_COPY));

@@ -1,16 +1,15 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.base.Strings;
-import org.postgresql.PGConnection;
-import java.sql.ResultSet;
-import java.sql.Statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import java.net.URL;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +18,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 
 /** Where a database is, and how to sign in to it, in the forms that psql takes. */
 public final class Database {
@@ -98,8 +98,11 @@ public final class Database {
         Connection connection = connect(driverOptions);
         try (Statement statement = connection.createStatement();
                 ResultSet row = statement.executeQuery("SELECT pg_backend_pid()")) {
-            if (!row.next() || row.getInt(1) != connection.unwrap(PGConnection.class).getBackendPID()) {
-                throw new IllegalArgumentException(place + " is a pool such as PgBouncer, which would pass the settings of attach on to your applications; give the host and port of PostgreSQL itself");
+            if (!row.next()
+                    || row.getInt(1) != connection.unwrap(PGConnection.class).getBackendPID()) {
+                throw new IllegalArgumentException(
+                        place
+                                + " is a pool such as PgBouncer, which would pass the settings of attach on to your applications; give the host and port of PostgreSQL itself");
             }
             return connection;
         } catch (SQLException | RuntimeException e) {

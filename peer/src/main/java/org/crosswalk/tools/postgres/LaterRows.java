@@ -44,29 +44,24 @@ final class LaterRows {
         Set<RowKey> emptied = new HashSet<>();
         Map<RowKey, RowKey> firstKeys = new HashMap<>();
         if (seen > 0) {
-            peer.historySince(
-                    installation.table(table),
-                    seen,
-                    past -> {
-                        RowKey key = past.change().key();
-                        boolean isGone = past.change().after() == null;
-                        boolean isRetyped = past.isReplacement() && past.movedFrom() == null;
-                        if ((isGone || isRetyped) && emptied.size() < MOST_KEYS) {
-                            emptied.add(key);
-                        }
-                        if (!isGone && (isRetyped || past.change().before() == null || past.movedFrom() != null)) {
-                            firstKeys.compute(
-                                    key,
-                                    (_, _) -> past.movedFrom() instanceof RowKey old
-                                            ? firstKeys.getOrDefault(old, old)
-                                            : null);
-                            keys.compute(
-                                    key,
-                                    (_, _) -> emptied.contains(key) && !key.equals(firstKeys.get(key))
-                                            ? past.transaction()
-                                            : null);
-                        }
-                    });
+            peer.historySince(installation.table(table), seen, past -> {
+                RowKey key = past.change().key();
+                boolean isGone = past.change().after() == null;
+                boolean isRetyped = past.isReplacement() && past.movedFrom() == null;
+                if ((isGone || isRetyped) && emptied.size() < MOST_KEYS) {
+                    emptied.add(key);
+                }
+                if (!isGone && (isRetyped || past.change().before() == null || past.movedFrom() != null)) {
+                    firstKeys.compute(
+                            key,
+                            (_, _) -> past.movedFrom() instanceof RowKey old ? firstKeys.getOrDefault(old, old) : null);
+                    keys.compute(
+                            key,
+                            (_, _) -> emptied.contains(key) && !key.equals(firstKeys.get(key))
+                                    ? past.transaction()
+                                    : null);
+                }
+            });
         }
         refilled.put(table, keys);
         return keys;

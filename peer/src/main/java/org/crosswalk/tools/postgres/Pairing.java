@@ -80,7 +80,8 @@ final class Pairing {
     /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Null if there are none. */
     @Nullable
     String pairs(SharedTable shared) throws SQLException {
-        return session.withoutNestedLoops(() -> Optional.ofNullable(find(shared))).orElse(null);
+        return session.withoutNestedLoops(() -> Optional.ofNullable(find(shared)))
+                .orElse(null);
     }
 
     private @Nullable String find(SharedTable shared) throws SQLException {

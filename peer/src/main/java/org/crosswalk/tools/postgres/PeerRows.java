@@ -121,7 +121,10 @@ record PeerRows(RemoteTables remote) {
     /** Only this tells of replacements. */
     void historySince(SharedTable shared, long transaction, Consumer<Past> entries) throws IOException {
         Instant time = Instant.ofEpochMilli(Tau.stamp(transaction, 0).wallMs());
-        history(shared, Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY), "replacements", "true"), entries);
+        history(
+                shared,
+                Map.of("since", time.toString(), "limit", String.valueOf(KEYS_A_QUERY), "replacements", "true"),
+                entries);
     }
 
     private List<Past> history(SharedTable shared, Map<String, String> limits) throws IOException {

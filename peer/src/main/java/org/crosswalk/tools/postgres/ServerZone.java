@@ -43,7 +43,9 @@ public final class ServerZone {
         return new FilterOutputStream(stream) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
-                out.write(new String(bytes, offset, length, ISO_8859_1).replace(REQUEST, NO_REQUEST).getBytes(ISO_8859_1));
+                out.write(new String(bytes, offset, length, ISO_8859_1)
+                        .replace(REQUEST, NO_REQUEST)
+                        .getBytes(ISO_8859_1));
             }
         };
     }

@@ -57,17 +57,17 @@ final class Session implements AutoCloseable {
     private final String zone;
 
     Session(Database database) throws SQLException {
-        
-zone = ServerZone.of(database);
-// A comparison of large tables is silent for long.
-connection = database.connectDirectly(Map.of(
+
+        zone = ServerZone.of(database);
+        // A comparison of large tables is silent for long.
+        connection = database.connectDirectly(Map.of(
                 "binaryTransfer", "false", "prepareThreshold", "0", "socketTimeout", "0", "tcpKeepAlive", "true"));
         // With row_security off a policy is an error, where it would make rows look deleted.
         run(SETTINGS + """
                 SET row_security = off; SET jit = off; SET random_page_cost = 1.1; SET synchronous_commit = on; SET cursor_tuple_fraction = 1;
                 SET default_transaction_isolation = 'read committed'""");
         isUnicode = texts("SHOW server_encoding").contains("UTF8");
-        
+
         connection.setAutoCommit(false);
     }
 

@@ -82,7 +82,8 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
             boolean isQuoted = text.strip().startsWith("\"") && text.strip().endsWith("\"");
             for (CSVFormat format : FORMATS) {
                 List<String> headings = cells(text, format);
-                HeaderLine candidate = new HeaderLine(line, format, headings, columns(headings, table, options), isQuoted);
+                HeaderLine candidate =
+                        new HeaderLine(line, format, headings, columns(headings, table, options), isQuoted);
                 best = candidate.beats(best) ? candidate : best;
             }
         }

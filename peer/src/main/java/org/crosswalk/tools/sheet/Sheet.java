@@ -1,24 +1,24 @@
 package org.crosswalk.tools.sheet;
 
-import org.crosswalk.model.value.Type;
-import org.crosswalk.model.value.Value;
-import org.apache.commons.csv.QuoteMode;
 import com.google.common.base.Strings;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.csv.QuoteMode;
 import org.crosswalk.host.csv.Guard;
 import org.crosswalk.host.csv.HeaderLookalikes;
 import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of a CSV file: its header, and then its rows as texts. Empty rows and repeated headers are left out. */
@@ -43,7 +43,11 @@ final class Sheet implements AutoCloseable {
         try {
             header = HeaderLine.find(in, table, options);
             // In this mode a cell with nothing in it is null, and one with only quotes is empty.
-            parser = header.format().builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get().parse(in);
+            parser = header.format()
+                    .builder()
+                    .setQuoteMode(QuoteMode.ALL_NON_NULL)
+                    .get()
+                    .parse(in);
         } catch (IOException | RuntimeException e) {
             in.close();
             throw e;

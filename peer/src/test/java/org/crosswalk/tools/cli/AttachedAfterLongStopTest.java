@@ -78,7 +78,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
     @ValueSource(strings = {"student SET number = 'S2'", "student SET id = 8", "exam SET id = 8"})
     void aRowWithAnIdIsTheSameAfterANewNameOrIdAtItsHome(String change) throws Exception {
         north("ALTER TABLE student ADD remark text; ALTER TABLE exam ADD remark text");
-        south("INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
+        south(
+                "INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
         attach("north");
         awaitRows("north", EXAMS, "S1|Ann|1|");
         north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
@@ -88,7 +89,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         north("UPDATE exam SET by_north = 'late'");
         attach("north");
 
-        assertThat(north("SELECT s.remark, e.remark, e.by_north FROM student s, exam e; TABLE crosswalk.orphaned")).isEqualTo("hers|its|late");
+        assertThat(north("SELECT s.remark, e.remark, e.by_north FROM student s, exam e; TABLE crosswalk.orphaned"))
+                .isEqualTo("hers|its|late");
     }
 
     @Test

@@ -1,10 +1,10 @@
 package org.crosswalk.tools.cli;
 
-import java.sql.Statement;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.host.process.TestNetwork.await;
 
+import java.sql.Connection;
+import java.sql.Statement;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +22,15 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
             var outcome = registry.run("attach", "north", "--postgres", url);
 
             assertThat(outcome.err()).contains("is a pool", "give the host and port of PostgreSQL itself");
-            assertThat(postgres.client("psql", "-XAt", "-d", url, "-c", "SHOW session_replication_role", "-c", "SHOW statement_timeout"))
+            assertThat(postgres.client(
+                            "psql",
+                            "-XAt",
+                            "-d",
+                            url,
+                            "-c",
+                            "SHOW session_replication_role",
+                            "-c",
+                            "SHOW statement_timeout"))
                     .isEqualTo("origin\n1h\n");
             assertThat(north("SELECT to_regnamespace('crosswalk')")).isEmpty();
         } finally {
@@ -45,5 +53,4 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
         await("attach has started", () -> said("north").contains("Attached"));
         assertThat(said("north")).doesNotContain("Trying again");
     }
-
 }

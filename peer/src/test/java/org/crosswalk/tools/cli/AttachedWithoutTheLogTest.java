@@ -56,7 +56,8 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     @Test
     void norDoValuesThatSeveralRowsHad() throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('S2', 'Ann')");
-        attachAfter(LOSE_THE_LOG + "UPDATE # SET name = 'Bob' WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
+        attachAfter(LOSE_THE_LOG
+                + "UPDATE # SET name = 'Bob' WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
 
         awaitAtBoth(people(), "S1|Bob|remark", "S2|Ann|", "S7|Ann|");
     }

@@ -292,11 +292,12 @@ class SheetTest {
 
     @Test
     void twoQuotesAreAnEmptyTextUnlessTheHeadingsHaveQuotesToo() throws IOException {
-        Table note = NetworkReader.read(Map.of(
-                        "peers/north/peer.toml",
-                        "api = \"127.0.0.1:7001\"",
-                        "peers/north/schema.sql",
-                        "CREATE TABLE note (id INTEGER PRIMARY KEY, given TEXT NOT NULL DEFAULT 'unknown', free TEXT, mark INTEGER);"))
+        Table note = NetworkReader.read(
+                        Map.of(
+                                "peers/north/peer.toml",
+                                "api = \"127.0.0.1:7001\"",
+                                "peers/north/schema.sql",
+                                "CREATE TABLE note (id INTEGER PRIMARY KEY, given TEXT NOT NULL DEFAULT 'unknown', free TEXT, mark INTEGER);"))
                 .peer("north")
                 .tables()
                 .get("note");
