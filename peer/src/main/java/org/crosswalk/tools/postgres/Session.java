@@ -58,10 +58,15 @@ final class Session implements AutoCloseable {
 
     Session(Database database) throws SQLException {
 
-        zone = ServerZone.of(database);
         // A comparison of large tables is silent for long.
         connection = database.connectDirectly(Map.of(
                 "binaryTransfer", "false", "prepareThreshold", "0", "socketTimeout", "0", "tcpKeepAlive", "true"));
+        try {
+            zone = ServerZone.of(database);
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
         // With row_security off a policy is an error, where it would make rows look deleted.
         run(SETTINGS + """
                 SET row_security = off; SET jit = off; SET random_page_cost = 1.1; SET synchronous_commit = on; SET cursor_tuple_fraction = 1;

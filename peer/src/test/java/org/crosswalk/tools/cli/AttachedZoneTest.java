@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class AttachedZoneTest extends WithAttachedPostgres {
     @Test
     void anArrivalsDefaultHasTheZoneOfTheServerAndNotOfItsLog() throws Exception {
-        sql("ALTER TABLE student ADD zone text DEFAULT current_setting('TimeZone')");
+        sql("ALTER TABLE student ADD zone text NOT NULL DEFAULT current_setting('TimeZone')");
         for (String setting : List.of("timezone = 'Asia/Tokyo'", "log_timezone = 'America/Lima'")) {
             sql("ALTER SYSTEM SET " + setting);
         }
@@ -17,7 +17,7 @@ class AttachedZoneTest extends WithAttachedPostgres {
         attach();
         awaitAttached(1);
 
-        at("south", "INSERT INTO student (id, name) VALUES (3, 'Cy')");
+        at("south", "INSERT INTO student (id, name, locker, credits) VALUES (3, 'Cy', 3, 0)");
 
         awaitRows("SELECT count(*) FROM student", "3");
         assertThat(sql("SELECT zone FROM student WHERE id = 3")).isEqualTo("Asia/Tokyo");
