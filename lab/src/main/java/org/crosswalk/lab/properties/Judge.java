@@ -87,10 +87,14 @@ final class Judge {
 
     /** "A hold lifts by itself": the delete has made way for a row with the same key and other values. */
     private boolean isAnotherThatWasHeld(RowName row) {
-        return turn.before().hasHoldFor(row)
-                && !before.own.contains(row)
+        return ((turn.before().hasHoldFor(row) && !before.own.contains(row)) || hasLiftedAHold(row))
                 && turn.implied().rows().contains(row)
                 && turn.cells().anyMatch(cell -> cell.row().equals(row) && !turn.keeps(cell));
+    }
+
+    /** The row may be an own child, for which its parent's delete was held, and with that all that came after. */
+    private boolean hasLiftedAHold(RowName row) {
+        return turn.after().holdsAt(row.peer()) < turn.before().holdsAt(row.peer());
     }
 
     /** A row that survives its delete has lost all that its insert here had typed, and nothing that was typed elsewhere. */

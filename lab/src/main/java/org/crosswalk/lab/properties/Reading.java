@@ -68,6 +68,10 @@ record Reading(Map<RowName, List<Value>> rows, Map<RowName, List<Value>> actual,
         return !holds.isEmpty();
     }
 
+    int holdsAt(String peer) {
+        return holds.get(peer).size();
+    }
+
     /** Whether its peer lists a hold under this row's key. A held row with an id of its own cannot be read, and so may have any code. */
     boolean hasHoldFor(RowName row) {
         return holds.get(row.peer()).stream()
