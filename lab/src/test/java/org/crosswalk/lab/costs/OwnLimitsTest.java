@@ -12,7 +12,6 @@ import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An own transaction that would not fit into the heap is refused before it has filled that. */
 class OwnLimitsTest {
@@ -55,7 +54,6 @@ class OwnLimitsTest {
     }
 
     @Test
-    @ExpectedToFail("a row's record has the texts of its last few edits, and they all count")
     void earlierDraftsDoNotCountAgainstASheet() {
         SmallNetwork network = new SmallNetwork(
                 Map.of("a", "CREATE TABLE exam (id INTEGER PRIMARY KEY, grade INTEGER, essay TEXT);"), "");

@@ -104,7 +104,7 @@ public final class Packing {
                 | (cell.next() != null ? HAS_NEXT : 0)
                 | (isPlain ? IS_PLAIN : 0)
                 | (hasNeeds ? HAS_NEEDS : 0));
-        if (out.texts != null && LongTexts.isLong(cell.content())) {
+        if (out.texts != null && out.texts.takes(cell.content())) {
             out.texts.write(out, cell.content());
         } else {
             write(out, cell.value());

@@ -3,7 +3,9 @@ package org.crosswalk.core.replay;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,13 @@ final class RowCache {
             }
         }
         fresh.addAll(changed);
+    }
+
+    void dropAll(Set<Row> some) {
+        if (!some.isEmpty()) {
+            List.of(fresh, pending, popular).forEach(queue -> queue.removeAll(some));
+            some.forEach(this::drop);
+        }
     }
 
     Collection<Row> rows() {

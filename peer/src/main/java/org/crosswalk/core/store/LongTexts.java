@@ -3,6 +3,7 @@ package org.crosswalk.core.store;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.crosswalk.model.value.Content;
 import org.crosswalk.model.value.Value;
@@ -19,10 +20,26 @@ public final class LongTexts {
 
     private final Batch batch;
     private final Supplier<Encoder> space;
+    private final Predicate<Content> isWanted;
 
     public LongTexts(Batch batch, Supplier<Encoder> space) {
+        this(batch, space, _ -> true);
+    }
+
+    private LongTexts(Batch batch, Supplier<Encoder> space, Predicate<Content> isWanted) {
         this.batch = batch;
         this.space = space;
+        this.isWanted = isWanted;
+    }
+
+    /** For a record that keeps its other long texts in itself. */
+    public LongTexts only(Predicate<Content> some) {
+        return new LongTexts(batch, space, some);
+    }
+
+    /** Whether a record is to have this apart. */
+    public boolean takes(Content content) {
+        return isLong(content) && isWanted.test(content);
     }
 
     public static boolean isLong(Content content) {
