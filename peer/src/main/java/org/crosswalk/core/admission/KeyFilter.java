@@ -27,6 +27,12 @@ public final class KeyFilter {
         return bits.get(bit(hash));
     }
 
+    public KeyFilter copy() {
+        KeyFilter copy = new KeyFilter(hashBits);
+        copy.bits.or(bits);
+        return copy;
+    }
+
     public void clear() {
         bits = new BitSet();
     }

@@ -43,6 +43,18 @@ record Checks(
         return new FaultFinder(plan, rows, visibility, constraints, blame, purpose, trial::makeRoom);
     }
 
+    Settlement newSettlement() {
+        return new Settlement(
+                rows,
+                visibility,
+                constraints,
+                related,
+                standing,
+                trial,
+                new StrictOrder(rows.batch, rows, visibility, standing, trial),
+                this::finder);
+    }
+
     /** Of every kind, and without their culprits. */
     List<Fault> allFaults(Collection<TrialRow> items) {
         FaultFinder finder = finder(FaultFinder.Purpose.CHECK);

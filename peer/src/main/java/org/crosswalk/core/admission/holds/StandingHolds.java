@@ -58,6 +58,15 @@ final class StandingHolds {
         return reader;
     }
 
+    /** One that may also remove holds, on a branch of the store that takes that back. */
+    StandingHolds forRehearsal(Batch branch, Visibility ofBranch) {
+        StandingHolds copy = new StandingHolds(plan, branch, ofBranch);
+        copy.slots = slots.copy();
+        copy.count = count;
+        copy.firstOfOrigin.putAll(firstOfOrigin);
+        return copy;
+    }
+
     private static Encoder prefix(int kind) {
         return Space.HOLD.key().octet(kind);
     }
