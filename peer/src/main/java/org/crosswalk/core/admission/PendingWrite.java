@@ -27,6 +27,7 @@ public final class PendingWrite {
     private final Set<Tau> needs = new HashSet<>();
     private final Set<Tau> inserts = new HashSet<>(0);
     private final Set<Long> staleRows = new HashSet<>(0);
+    private final Set<Setback> setbacks = new HashSet<>(0);
     private final Set<Excuse> excuses = new HashSet<>();
     /** By transaction. A part is null while it is only on disk. */
     private final Map<Tau, @Nullable Part> parts = new HashMap<>(2);
@@ -74,6 +75,11 @@ public final class PendingWrite {
     /** The rows of other peers that it came through while they had yet to hear of an earlier change. */
     public Set<Long> staleRows() {
         return staleRows;
+    }
+
+    /** What it takes from earlier transactions that may still be stuck. */
+    public Set<Setback> setbacks() {
+        return setbacks;
     }
 
     public Set<Excuse> excuses() {
@@ -168,6 +174,7 @@ public final class PendingWrite {
                 .list(inserts, out::tau)
                 .list(parts.keySet(), out::tau)
                 .list(excuses, excuse -> excuse.write(out));
+        setbacks.forEach(setback -> setback.write(out));
         batch.put(key(id()), out);
     }
 
@@ -193,6 +200,9 @@ public final class PendingWrite {
         write.inserts.addAll(in.list(in::tau));
         in.list(in::tau).forEach(txn -> write.parts.put(txn, null));
         write.excuses.addAll(in.list(() -> Excuse.read(in)));
+        while (in.hasMore()) {
+            write.setbacks.add(Setback.read(in));
+        }
         return write;
     }
 }

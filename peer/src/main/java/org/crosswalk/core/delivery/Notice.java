@@ -57,6 +57,11 @@ public record Notice(
         }
     }
 
+    /** Whether both are changes of one row that are stuck on one link. */
+    public boolean follows(Notice earlier) {
+        return from == earlier.from && to == earlier.to && birth.isSome() && birth.equals(earlier.birth);
+    }
+
     public record StuckMessage(int from, int to, boolean isPutOff) {}
 
     /** One group with no notice. */

@@ -134,7 +134,10 @@ final class LargeCommit {
     }
 
     boolean isOutdated() {
-        return isOvertaken() || branch.isOutdated() || visibility.isOutdated();
+        return isOvertaken()
+                || branch.isOutdated()
+                || visibility.isOutdated()
+                || (result != null && result.arrival().isOutdated());
     }
 
     /** Unless it is outdated. */

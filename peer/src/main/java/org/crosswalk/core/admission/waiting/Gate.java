@@ -121,6 +121,11 @@ public final class Gate implements Pages.Listener {
         return precedence.isLeftToRepair(stamp);
     }
 
+    /** Whether something of an own transaction is on its way back by a live route, or has yet to show. */
+    boolean mayGetEcho(Tau own) {
+        return !pages.isSealed(own) || hasWrites(own);
+    }
+
     boolean hasWrites(Tau stamp) {
         return waves.get(stamp) instanceof OpenWave wave && !wave.writes.isEmpty();
     }
@@ -169,6 +174,9 @@ public final class Gate implements Pages.Listener {
         arrival.finish(precedence.openRepairs());
         constants.check(arrival.mayOverrule());
         arrival.undermined().forEach((stamp, table) -> amend(stamp, write -> write.denyExcuses(table)));
+        arrival.setbacksOfOthers()
+                .forEach(setback ->
+                        amend(setback.txn(), write -> write.setbacks().add(setback)));
         arrival.undoneEchoes()
                 .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
         if (!arrival.undoneEchoes().isEmpty()) {
