@@ -1,7 +1,7 @@
 // Finds out what else a delete or a change of key would do, by following the foreign keys as the commit will.
-import {select, why} from './api.js';
+import {countRows, select, why} from './api.js';
 import {count, digits, list} from './dom.js';
-import {pick, referencesTo} from './schema.js';
+import {pick, referencesTo, tableNamed} from './schema.js';
 import {isOneOf, quoted} from './sql.js';
 import {isInView, isPlaceholder, text} from './values.js';
 
@@ -35,9 +35,28 @@ const mayEmpty = (network, table, columns, seen = []) => referencesTo(network, t
   !seen.includes(reference) && reference.parent_columns.some(name => columns.includes(name)) && (reference.on_update in LOSSES
     || (reference.on_update === 'cascade' && mayEmpty(network, child, reference.columns, [...seen, reference]))));
 
-/** Gives the sentences that tell which rows would lose their reference. Those that follow, or follow a fill, lose nothing. */
+/** Whether these cells put the row under another parent. A value for a placeholder that no parent has yet only fills it. */
+async function isMove(network, table, row, cells) {
+  const differs = name => name in cells && text(cells[name]) !== text(row[name]);
+  for (const {parent, columns, parent_columns} of table.foreign_keys.filter(({columns}) => columns.some(name => table.key.includes(name) && differs(name)))) {
+    if (await countRows(tableNamed(network, parent), isOneOf(parent_columns, [columns.map(name => cells[name] ?? row[name])]))) return true;
+  }
+  return false;
+}
+
+/** A moved row is a delete and an insert, and an origin that does not take the delete keeps its row. */
+async function originsKeeping(network, table, row) {
+  const {existence} = await why(table.name, pick(row, table.key));
+  return [...new Set(existence.filter(isInView).map(({origin}) => origin))]
+    .filter(peer => peer !== network.peer && !network.deletes_accepted_by.includes(peer));
+}
+
+/** Gives the sentences that tell who would have the row twice, and which rows would lose their reference. Those that follow lose nothing. */
 export async function foreseeUpdate(network, table, row, cells) {
-  const effects = [];
+  const keeping = await isMove(network, table, row, cells) ? await originsKeeping(network, table, row) : [];
+  const effects = keeping.length
+    ? [`This moves the row, which was entered at ${list(keeping)}. It stays there as it is, and the moved one may arrive there as a second row. To avoid that, move it there.`]
+    : [];
   const followed = new Set();
   const changed = Object.keys(cells).filter(name => !isPlaceholder(row[name]) && text(cells[name]) !== text(row[name]));
   const pending = [{parent: table, rows: [row], columns: changed}];

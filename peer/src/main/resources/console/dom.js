@@ -60,17 +60,3 @@ export function form(attributes, action, ...children) {
   };
   return html('form', {...attributes, onsubmit}, children);
 }
-
-const SECOND_PRESS_MS = 600;
-
-/** Where a dialog has just closed, the second half of a double Enter or click would hit whatever was behind it. */
-export function ignoreSecondPress() {
-  const watch = new AbortController();
-  function ignore(event) {
-    if (event.key !== 'Enter' && !(event.detail > 1)) return watch.abort();
-    event.preventDefault();
-    event.stopPropagation();
-  }
-  for (const type of ['keydown', 'click']) addEventListener(type, ignore, {capture: true, signal: watch.signal});
-  setTimeout(() => watch.abort(), SECOND_PRESS_MS);
-}

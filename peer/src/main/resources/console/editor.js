@@ -2,8 +2,9 @@
 import {select, stopWaiting} from './api.js';
 import {foreseeDelete, foreseeUpdate} from './cascade.js';
 import {commit, isInDoubt, isUnanswered, showDoubts} from './commit.js';
-import {button, form, html, ignoreSecondPress, list, note, problem} from './dom.js';
+import {button, form, html, list, note, problem} from './dom.js';
 import {field} from './field.js';
+import {ignoreSecondPress} from './keys.js';
 import {announce} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
 import {isByClock, pick} from './schema.js';
@@ -47,6 +48,7 @@ export function editRow(network, table, row, done) {
     if (controls.disabled || !controls.form.reportValidity()) return;
     const focused = document.activeElement;
     controls.disabled = buttons.disabled = true;
+    dialog.setAttribute('closedby', 'none');
     outcome.replaceChildren();
     const waiting = html('div', {class: 'bar'}, note('Saving…'), button('Stop waiting', stopWaiting));
     const overdue = setTimeout(() => outcome.append(waiting), PATIENCE_MS);
@@ -56,6 +58,7 @@ export function editRow(network, table, row, done) {
     clearTimeout(overdue);
     waiting.remove();
     controls.disabled = buttons.disabled = false;
+    dialog.removeAttribute('closedby');
     focused.focus();
     // What went wrong may have come to cover the field.
     focused.scrollIntoView({block: 'center'});
@@ -93,7 +96,7 @@ export function editRow(network, table, row, done) {
   function finish() {
     isSaved = true;
     dialog.close();
-    ignoreSecondPress();
+    ignoreSecondPress(!row);
   }
 
   /** Takes the row as it is now, and says how that differs, if it does. */
@@ -138,7 +141,7 @@ export function editRow(network, table, row, done) {
     }
   }
 
-  /** Until the answer has come, the dialog has the only copy of what was typed. */
+  /** Until the answer has come, the dialog has the only copy of what was typed. Not every browser knows `closedby`. */
   function onclose() {
     if (controls.disabled && !isSaved) return dialog.showModal();
     dialog.remove();

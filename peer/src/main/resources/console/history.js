@@ -26,6 +26,7 @@ export async function withTheirPast(entries, listed = new Set()) {
     listed.add(JSON.stringify(entry));
     const there = entry.moved_from ? await historyOfRow(entry.table, entry.moved_from) : [];
     const end = there.findIndex(({transaction}) => transaction === entry.transaction);
+    if (end >= 0 && !there[end].after) listed.add(JSON.stringify(there[end]));
     const earlier = there.slice(0, Math.max(0, end));
     all.push(await withTheirPast(earlier.slice(earlier.findLastIndex(change => !change.before || change.moved_from)), listed),
       end < 0 ? entry : {...entry, before: there[end].before, hidden_before: there[end].hidden_before});
@@ -33,9 +34,22 @@ export async function withTheirPast(entries, listed = new Set()) {
   return all.flat();
 }
 
+/** The changes under a key with their past, as one list for each row that has moved to it, the latest row first. */
+async function rowByRow(entries) {
+  const listed = new Set();
+  const rows = [];
+  for (let end = entries.length; end > 0;) {
+    const start = Math.max(0, entries.slice(0, end).findLastIndex(entry => entry.moved_from));
+    rows.push(await withTheirPast(entries.slice(start, end), listed));
+    end = start;
+  }
+  return rows.filter(changes => changes.length);
+}
+
 export async function historyOf(table, key) {
-  const found = await historyOfRow(table, key).then(withTheirPast).then(
-    entries => entries.length > 0 && html('ol', {}, entries.map(line)),
-    error => problem(error.message));
-  return found && html('section', {class: 'history'}, html('h2', {}, 'History'), found);
+  const section = (changes, i) => [html('h2', {}, i ? 'Another row had this key before' : 'History'), html('ol', {}, changes.map(line))];
+  const found = await historyOfRow(table, key).then(rowByRow).then(
+    rows => rows.map(section),
+    error => [html('h2', {}, 'History'), problem(error.message)]);
+  return found.length > 0 && html('section', {class: 'history'}, found);
 }

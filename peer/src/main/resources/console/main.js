@@ -2,6 +2,7 @@
 import {get} from './api.js';
 import {keepDoubtsOf} from './commit.js';
 import {button, digits, html, note, problem} from './dom.js';
+import {dropStrayTyping} from './keys.js';
 import {announce} from './notice.js';
 import {present} from './page.js';
 import {statusBar} from './status.js';
@@ -132,6 +133,7 @@ function run(network) {
     announce();
     open();
   });
+  dropStrayTyping();
   keepDoubtsOf(network.user);
   layOut();
   poll();

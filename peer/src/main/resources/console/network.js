@@ -77,7 +77,7 @@ export function networkView(network, refresh, centre = network.peer) {
     const inside = names(centre, centre);
     return [
       error?.message && problem(error.message),
-      ['trouble', 'offline'].includes(mood) && problem(`${centre}: ${phrases.join(' · ')}`),
+      phrases && (mood || status.held > 0 ? problem : note)(`${centre}: ${phrases.join(' · ')}`),
       error?.status === 401 && [note(`Only ${centre} knows the state of its links.`), guestForm(centre, refresh)],
       html('div', {class: 'drawing'}, graph(links, troubledFirst)),
       status && note(`${count(status.placeholders, 'placeholder')} in the tables.`,

@@ -3,6 +3,7 @@ import {doubts} from './commit.js';
 import {conflictsView} from './conflicts.js';
 import {html, problem} from './dom.js';
 import {holdsView} from './holds.js';
+import {strayTyping} from './keys.js';
 import {networkView} from './network.js';
 import {notice} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
@@ -69,7 +70,7 @@ export function present(main, network, firstState) {
     restsUntil = start + Math.max(LEAST_GAP_MS, isWorthRetrying ? 0 : (1 + REST) * (performance.now() - start));
   }
 
-  const notices = html('div', {class: 'notices'}, doubts, notice);
+  const notices = html('div', {class: 'notices'}, doubts, notice, strayTyping);
   try {
     const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
     view = VIEWS[name](network, refresh, ...parts);

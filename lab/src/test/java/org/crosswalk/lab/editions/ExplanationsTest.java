@@ -15,7 +15,6 @@ import org.crosswalk.model.api.TransactionId;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How complete the answers of {@code why} and of receipts are. */
 class ExplanationsTest {
@@ -51,7 +50,6 @@ class ExplanationsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a route is a set of places, which has no order", withExceptions = AssertionError.class)
     void eachMappingOfARouteIsOneThatItsValueHasTaken() {
         String first = "e = 'e1'";
         String second = "e = 'e2'";
@@ -66,8 +64,13 @@ class ExplanationsTest {
                 .put("north", "exam", "e1", "A")
                 .put("north", "exam", "e2", "A");
 
-        assertThat(grades(story, "laptop", "e1").getFirst().route()).startsWith("north_south");
-        assertThat(grades(story, "laptop", "e2").getFirst().route()).startsWith("north_east");
+        for (String exam : List.of("e1", "e2")) {
+            assertThat(grades(story, "laptop", exam).getFirst().route()).containsExactly("west_laptop");
+        }
+        assertThat(grades(story, "west", "e1").getFirst().route())
+                .containsExactly("north_south", "south_east", "east_west");
+        assertThat(grades(story, "west", "e2").getFirst().route())
+                .containsExactly("north_east", "east_south", "south_west");
     }
 
     private static Receipt receipt(Story story, String peer, String transaction) {

@@ -149,7 +149,7 @@ public final class PremiseSearch implements Search<Premises> {
                     Cell used = cells.stream()
                             .filter(cell -> cell.author().equals(txn))
                             .min(Comparator.comparingInt(cell -> cell.route().size()))
-                            .orElse(cells.getFirst());
+                            .orElseGet(() -> asItsOriginSaidIt(cells));
                     // A key is told as the row, unless a correction has given it.
                     if (used.author().clock() > 1
                             && !used.author()
@@ -163,6 +163,17 @@ public final class PremiseSearch implements Search<Premises> {
                         uses.add(new Use(name, sources.asOf(tau.previous(), items, column, used, used.author(), PAST)));
                     }
                 });
+    }
+
+    /** The winner of a cell. Each exam repeats its course's code, and a campus that has only done so later has no part in this transaction. */
+    private Cell asItsOriginSaidIt(List<Cell> cells) {
+        Cell winner = cells.getFirst();
+        return cells.stream()
+                .filter(cell -> cell.author().origin() == txn.origin()
+                        && cell.kind() == winner.kind()
+                        && cell.value().equals(winner.value()))
+                .findFirst()
+                .orElse(winner);
     }
 
     private static Explanation marked(Explanation row, Set<Use> uses) {

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.holds.UnsentColumns;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
@@ -99,8 +101,11 @@ final class RowHistory {
 
     private void addLive(Image row) {
         addSupports(row, SHOWN, AGREES);
+        UnsentColumns unsent = new UnsentColumns(plan, rel.table);
         valueColumns()
                 .forEach(column -> Stream.concat(row.cells().get(column).stream(), cleared(row, column))
+                        // It only stands in for a value that a limited laptop is not sent, so nobody has entered it.
+                        .filter(cell -> cell.kind() != Cell.Kind.DEFAULT || !unsent.has(row.values(), column))
                         .filter(cell -> !isEcho(column, cell, row.cells().get(column)))
                         .forEach(cell -> add(row, column, cell, fate(row, column, cell))));
     }
@@ -223,7 +228,13 @@ final class RowHistory {
         if (agree(column, cell, winner)) {
             return of(column).stream().anyMatch(known -> known.fate().equals(SHOWN)) ? AGREES : SHOWN;
         }
-        if (corrector(cell, row.cells().get(column)).map(plan::name).orElse(null) instanceof String update) {
+        if (corrector(cell, row.cells().get(column)).orElse(null) instanceof Tau last) {
+            // Only the undo of the first correction brings this value back.
+            String update = plan.name(
+                    last.origin() == plan.self
+                            ? firstOwnEdit(column, cell, edit -> edit.author().isAfter(cell.author()))
+                                    .orElse(last)
+                            : last);
             return new Fate(Explanation.State.REMOVED, update, update + " corrected it");
         }
         String by = plan.name(
@@ -242,8 +253,12 @@ final class RowHistory {
         };
     }
 
-    /** The first own edit that has seen a value, and is not undone. The row's state remembers only the last. */
     private Optional<Tau> replacer(int column, Cell value) {
+        return firstOwnEdit(column, value, edit -> Seen.isReplacedBy(value, edit, plan.atlas));
+    }
+
+    /** The first own edit that replaces a value, and is not undone. The row's state remembers only the last. */
+    private Optional<Tau> firstOwnEdit(int column, Cell value, Predicate<Cell> replaces) {
         items.forEach(item -> traced.rows().reach(item, value.age()));
         List<Event> own = items.stream()
                 .flatMap(item -> item.events.stream())
@@ -255,7 +270,7 @@ final class RowHistory {
                 .collect(Collectors.toSet());
         return own.stream()
                 .flatMap(event -> Authorship.cells(event.body, column))
-                .filter(edit -> Seen.isReplacedBy(value, edit, plan.atlas) && !undone.contains(edit.author()))
+                .filter(edit -> replaces.test(edit) && !undone.contains(edit.author()))
                 .map(Cell::author)
                 .min(Tau::compareTo);
     }

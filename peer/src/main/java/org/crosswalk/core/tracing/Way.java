@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
@@ -12,8 +13,8 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.model.network.Mapping;
 
 /**
- * Puts a route, which is only a set of places, into the order of its mappings. Where several orders fit, it is certain only of the last
- * peer, whose {@link Premises} then name the one before.
+ * Puts a route, which is only a set of places, into the order of its mappings. Where several orders of peers fit equally well, it gives only the
+ * end that they share. The {@link Premises} of the first peer of that then name the one before.
  */
 final class Way {
     /** A mapping from one table of the route to another. {@code columns} counts the places of the route that it writes. */
@@ -27,6 +28,10 @@ final class Way {
     private final Set<Integer> tables;
     private final List<Hop> path = new ArrayList<>();
     private List<Hop> best = List.of();
+
+    /** How many of its hops, from the end, all equally likely ways share. */
+    private int certain;
+
     private int tries;
 
     private Way(Plan plan, Rel rel, Route route, String origin) {
@@ -48,7 +53,9 @@ final class Way {
         // A row whose key was corrected is moved by its own peer, with no mapping.
         (ofSender.isEmpty() ? last.stream().filter(hop -> way.tables.contains(hop.from)) : ofSender.stream())
                 .forEach(way::goBack);
-        return way.best.reversed().stream().map(hop -> hop.mapping.name()).toList();
+        return way.best.subList(0, way.certain).reversed().stream()
+                .map(hop -> hop.mapping.name())
+                .toList();
     }
 
     private void addHops(Plan plan, Mapping mapping, Route route) {
@@ -67,8 +74,18 @@ final class Way {
 
     private void goBack(Hop last) {
         path.add(last);
-        if (best.isEmpty() || likelihood().compare(path, best) > 0) {
+        int order = best.isEmpty() ? 1 : likelihood().compare(path, best);
+        if (order > 0) {
             best = List.copyOf(path);
+            certain = best.size();
+        } else if (order == 0) {
+            certain = IntStream.range(1, certain)
+                    .filter(i -> !path.get(i)
+                            .mapping
+                            .source()
+                            .equals(best.get(i).mapping.source()))
+                    .findFirst()
+                    .orElse(certain);
         }
         for (Hop hop : last.from == end || ++tries > MOST_TRIES ? List.<Hop>of() : hops) {
             if (hop.to == last.from
