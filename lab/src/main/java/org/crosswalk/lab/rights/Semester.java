@@ -65,6 +65,8 @@ final class Semester implements Observer {
     /** North's tables when they last had each row. */
     private final Map<Sheets.Name, Sheets> lastWith = new HashMap<>();
 
+    private final SetMultimap<Sheets.Entry, Holder> typedBy = HashMultimap.create();
+
     /** Who has typed each value while offline, or while something was held. */
     private final SetMultimap<Sheets.Entry, Holder> typedLate = HashMultimap.create();
 
@@ -187,6 +189,7 @@ final class Semester implements Observer {
             if (!edits.isEmpty()
                     && faculty.cluster.commit(author.peer(), null, edits) instanceof Outcome.Committed done) {
                 committed.put(author, done.transaction());
+                edits.stream().flatMap(Typist::entries).forEach(entry -> typedBy.put(entry, author));
                 if (!isInformed) {
                     edits.stream().flatMap(Typist::entries).forEach(entry -> typedLate.put(entry, author));
                 }
@@ -244,6 +247,9 @@ final class Semester implements Observer {
             if (isUndo && author.isLaptop() && !before.rows().containsKey(row) && mayBringBack(author, row, after)) {
                 continue;
             }
+            if (isUndo && author.isLaptop() && having.size() == 2 && mayUncover(author, row, before, after)) {
+                continue;
+            }
             boolean isDeleted = author.isPerson() && !hasNewKey && !after.rows().containsKey(row);
             List<String> changed = Sheets.columnsOf(row.table()).stream()
                     .filter(column -> having.size() == 2
@@ -274,6 +280,21 @@ final class Semester implements Observer {
                 && laptop.mayWrite(last, row, List.of())
                 && Sets.difference(after.entries(row), last.entries(row)).stream()
                         .allMatch(entry -> typedLate.get(entry).stream().anyMatch(author -> !author.equals(laptop)));
+    }
+
+    /**
+     * Whether the laptop has only taken back values that it had typed offline within its rights, each for one that somebody else had typed.
+     * A value that puts the row outside its rights is never sent to it, and it is judged by what it was sent.
+     */
+    private boolean mayUncover(Holder laptop, Sheets.Name row, Sheets before, Sheets after) {
+        Set<Sheets.Entry> gone = Sets.difference(before.entries(row), after.entries(row));
+        List<String> columns = gone.stream()
+                .map(entry -> Sheets.columnsOf(row.table()).get(entry.column()))
+                .toList();
+        return laptop.mayWrite(before, row, columns)
+                && gone.stream().allMatch(entry -> typedLate.containsEntry(entry, laptop))
+                && Sets.difference(after.entries(row), before.entries(row)).stream()
+                        .allMatch(entry -> typedBy.get(entry).stream().anyMatch(author -> !author.equals(laptop)));
     }
 
     private void judge() {

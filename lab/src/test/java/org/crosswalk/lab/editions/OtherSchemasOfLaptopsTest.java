@@ -35,13 +35,6 @@ class OtherSchemasOfLaptopsTest {
         assertThat(net.rows("north", "exam")).startsWith("1 ada L1 A");
     }
 
-    @Test
-    @ExpectedToFail("a filter takes all columns along, and no mapping can follow a chain of mentors")
-    void norIfItIsMadeWithAFilter() {
-        assertThat(withMentors(Map.of("exam", "course = 'L1'")).rows("pad", "student"))
-                .doesNotContain("bo");
-    }
-
     private static LimitedLaptop withMentors(Map<String, String> where, String... may) {
         LimitedLaptop net = new LimitedLaptop(
                 file -> file.replace("DEFAULT 'new'", "DEFAULT 'new', mentor TEXT REFERENCES student"),
@@ -98,9 +91,6 @@ class OtherSchemasOfLaptopsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a default goes with the transaction that began its row",
-            withExceptions = AssertionError.class)
     void itDoesNotSayThatItsCampusEnteredThatDefault() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), "write student(name)");
 

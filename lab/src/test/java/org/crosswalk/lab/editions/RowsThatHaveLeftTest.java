@@ -8,7 +8,6 @@ import org.crosswalk.model.api.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That a row has once met a laptop's rights does not let a laptop change it. */
 class RowsThatHaveLeftTest {
@@ -239,7 +238,6 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
-    @ExpectedToFail("a filter that rejects the student takes back the corrections that it had let through")
     void itsOwnExamKeepsItsRegradeWhenItsOwnStudentLeaves() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "write student where faculty = 'Law'");
         net.edit("pad", "put student bo Law Bo", "put exam 3 bo L1 F");
@@ -248,6 +246,27 @@ class RowsThatHaveLeftTest {
         net.edit("north", "set student bo faculty Art");
 
         assertThat(net.rows("pad", "exam")).endsWith("3 bo L1 A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegradeReachesAnExamThatItHasRenamedOffline(boolean isRegradedFirst) {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.edit("pad", "put exam 3 ada L1 F");
+        net.cluster.host("pad").setOffline(true);
+        if (isRegradedFirst) {
+            net.edit("north", "set exam 3 grade A");
+        }
+        net.edit("pad", "set exam 3 id 4");
+        if (!isRegradedFirst) {
+            net.edit("north", "set exam 3 grade A");
+        }
+
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+
+        assertThat(List.of("pad", "north", "south"))
+                .allSatisfy(peer -> assertThat(net.rows(peer, "exam")).endsWith("4 ada L1 A"));
     }
 
     @Test

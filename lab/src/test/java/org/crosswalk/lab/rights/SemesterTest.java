@@ -22,17 +22,11 @@ class SemesterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a deleted row sends its corrections to each of its homes",
-            withExceptions = Semester.Broken.class)
     void aLaptopIsSentNoReplacedValueOfARowThatItsCampusDeletes() {
         rightsHold(700_682);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a correction goes home whether or not its row lives there",
-            withExceptions = Semester.Broken.class)
     void norALateCorrectionOfAnExamThatItHasUndone() {
         rightsHold(44_887);
     }
@@ -50,8 +44,7 @@ class SemesterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the cause is not known", withExceptions = Semester.Broken.class)
-    void aLaptopMovesNoStudentOutOfItsRights() {
+    void aLaptopsUndoMayUncoverItsCampussValue() {
         rightsHold(810_009);
     }
 }

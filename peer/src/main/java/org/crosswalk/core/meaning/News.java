@@ -331,6 +331,10 @@ final class News {
             if (ghost.left.isAtLeast(speaker.plan.timetable.start(rule.added, rule.version.number(), target.peer))) {
                 cells.addAll(translation.undoneSince(formula));
             }
+            // No right selects a row that has left, so a limited laptop keeps what it was sent and gets nothing new.
+            if (speaker.plan.unmetRights.isLimited(target.peer)) {
+                cells.removeIf(cell -> !speaker.hasSent(target.peer, cell));
+            }
         }
         if (!cells.isEmpty()) {
             Cell[] row = said.get(to);

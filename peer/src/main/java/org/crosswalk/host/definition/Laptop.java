@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.network.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,12 @@ public record Laptop(
             throw new IllegalArgumentException("could not add " + name + " to accept_deletes in " + home + "peer.toml");
         }
         return files;
+    }
+
+    /** The tables of which it would get every row, although it needs only the parents of its own rows. */
+    public List<String> wholeParents() {
+        return new LaptopMappings(campus, name, filters, grants())
+                .wholeParents().stream().map(Table::name).sorted().toList();
     }
 
     private List<Grant> grants() {

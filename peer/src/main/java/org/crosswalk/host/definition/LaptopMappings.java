@@ -149,17 +149,29 @@ final class LaptopMappings {
         return text.toString().stripTrailing() + "\n";
     }
 
-    /** The tables of which only the rows go that others refer to. Those whose rows refer to each other go whole, and so do their parents. */
+    /** The tables of which only the rows go that others refer to. */
     private Set<Table> takenAlong() {
-        Set<Table> parents = new HashSet<>();
-        campus.tables().values().stream().filter(this::isSelected).forEach(table -> parents.addAll(ancestors(table)));
-        parents.removeIf(parent -> isFiltered(parent) || isSelected(parent));
-        for (Table parent : List.copyOf(parents)) {
-            if (ancestors(parent).contains(parent)) {
-                parents.removeAll(ancestors(parent));
-            }
-        }
+        Set<Table> parents = unselectedParents();
+        parents.removeAll(wholeParents());
         return parents;
+    }
+
+    /** No mapping can follow a chain of references, so parents whose rows refer to each other go whole, and so do their own. */
+    Set<Table> wholeParents() {
+        Set<Table> parents = unselectedParents();
+        return parents.stream()
+                .filter(parent -> ancestors(parent).contains(parent))
+                .flatMap(parent -> ancestors(parent).stream())
+                .filter(parents::contains)
+                .collect(Collectors.toSet());
+    }
+
+    private Set<Table> unselectedParents() {
+        return campus.tables().values().stream()
+                .filter(this::isSelected)
+                .flatMap(table -> ancestors(table).stream())
+                .filter(parent -> !isFiltered(parent) && !isSelected(parent))
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     /** One mapping for each way up from the rows that this body selects. */

@@ -60,6 +60,12 @@ final class LaptopCommand implements Callable<Integer> {
                     "Such as \"write exam(grade) where course = 'L101'\". Without --where, it gets only what its rights name.")
     private List<String> may = List.of();
 
+    @Option(
+            names = "--whole",
+            paramLabel = "TABLE",
+            description = "Agree that it gets every row of this table of parents, whose rows refer to each other.")
+    private List<String> whole = List.of();
+
     @Option(names = "--may-delete", description = "Let it delete rows that were entered at the campus.")
     private boolean mayDelete;
 
@@ -111,6 +117,7 @@ final class LaptopCommand implements Callable<Integer> {
             Bundle.requireRoom(bundle);
         }
         Map<String, String> files = filesOf(laptop, before);
+        requireAgreed(laptop.wholeParents());
         Sources after = before.with(files);
         Network next = after.read();
         if (isInForce) {
@@ -141,6 +148,16 @@ final class LaptopCommand implements Callable<Integer> {
                     "nothing was written, because --where or --api is wrong: "
                             + e.problems().getFirst().cause(),
                     e);
+        }
+    }
+
+    private void requireAgreed(List<String> wholeParents) {
+        if (!wholeParents.stream().allMatch(table -> whole.stream().anyMatch(table::equalsIgnoreCase))) {
+            throw new IllegalArgumentException(
+                    ("nothing was written, because %s would get every row of %s: where parents refer to each other, no filter can pick the needed ones."
+                                    + " If it may have them all, add --whole %s. Otherwise use --may without --where, which leaves out such a reference if it may be NULL")
+                            .formatted(
+                                    name, String.join(" and ", wholeParents), String.join(" --whole ", wholeParents)));
         }
     }
 

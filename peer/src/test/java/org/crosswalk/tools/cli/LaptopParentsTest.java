@@ -161,6 +161,13 @@ class LaptopParentsTest {
     }
 
     @Test
+    void itGetsAllOfATableWhoseRowsReferToEachOtherOnlyIfThatIsAgreed() {
+        assertThat(run(1, "laptop", site.net(), "north", "pad", "--where", "exam: course = 'L1'"))
+                .contains("every row of unit", "--whole unit");
+        assertThat(site.net().resolve("peers/pad")).doesNotExist();
+    }
+
+    @Test
     void editsUnderTheOldColumnsArriveAfterThoseHaveChanged() throws Exception {
         laptop("exam: course = 'L1'");
         sql("pad", "UPDATE course SET unit = NULL; INSERT INTO scale VALUES (2)");
@@ -216,6 +223,8 @@ class LaptopParentsTest {
                 "pad",
                 "--where",
                 filter,
+                "--whole",
+                "unit",
                 "--may-delete",
                 "--api",
                 "127.0.0.1:" + TestNetwork.freePort());
