@@ -732,12 +732,13 @@ components:
           type: array
           items:
             type: object
-            required: [peer, connected, backlog, incoming]
+            required: [peer, connected, backlog, incoming, held]
             properties:
               peer: {type: string}
               connected: {type: boolean}
               backlog: {type: integer}
               incoming: {type: integer}
+              held: {type: integer}
               first_in_line: {type: string, format: date-time}
         oldest_hold: {type: string, format: date-time}
     Offline:

@@ -19,6 +19,7 @@
 - Two Escapes could close the editor during a save. It opened itself again on `close`, but that event comes a task later, and the save could end in between. That was the rare failure of `theEditorStaysUntilItsAnswerHasCome`, by our reading of the code. The dialog now has `closedby="none"` meanwhile.
 - `why` said that the last correction had replaced an own value, so the Undo beside 7, 9, 4 gave 9. It now names the first, whose undo is refused until the later ones are undone.
 - Moving another campus's exam gave its home a second one unannounced. The editor asks first.
+- A laptop that was back said "nothing left to do here" while its campus held one edit and another had lost. Each frame's header now counts the addressee's transactions that the sender holds, which costs a byte. A count of lost values in the status was not built: it would need an index that every edit pays for, and would never go back to 0. The browser remembers what it saved while a link was down, and asks for those receipts.
 - History mixed the changes of two exams that had swapped keys, the Network page left out another peer's holds, and `why` named a campus that had only repeated a course's code.
 
 **Test.** `ConsoleOfGradesTest`.

@@ -1,6 +1,7 @@
 // Sends a transaction, and remembers it until it is known whether the peer has committed it.
 import {call} from './api.js';
 import {button, html, problem, shorten} from './dom.js';
+import {noteSaved} from './losses.js';
 
 const MOST_LETTERS = 300;
 
@@ -30,6 +31,7 @@ export async function commit(id, edits, question) {
   try {
     const answer = await call('POST', '/v1/transactions', {id, edits});
     settle(id);
+    noteSaved(answer.transaction);
     return answer;
   } catch (error) {
     const coversEarlierTries = error.status === 409 && !EARLY_REFUSALS.includes(error.code);

@@ -1,6 +1,6 @@
 // The transactions that this peer does not show yet, and what would lift each.
 import {get} from './api.js';
-import {button, grid, html, note, tag} from './dom.js';
+import {button, count, grid, html, note, problem, tag} from './dom.js';
 import {address, rowLink, tableLink} from './values.js';
 import {holdReason, inPlainWords} from './wording.js';
 
@@ -21,9 +21,13 @@ export function holdsView(_, refresh, ...cursors) {
   }
 
   async function load() {
-    const {held, next} = await get('/v1/held', {limit: PAGE_HOLDS, ...cursors.length && {after: cursors.at(-1)}});
-    if (!held.length && !cursors.length) return note('Nothing is held.');
+    const [{held, next}, {links}] = await Promise.all([
+      get('/v1/held', {limit: PAGE_HOLDS, ...cursors.length && {after: cursors.at(-1)}}), get('/v1/status')]);
+    const elsewhere = links.filter(link => link.held).map(link =>
+      problem(`${link.peer} holds ${count(link.held, 'transaction')} from here. Its own page of holds says why.`));
+    if (!held.length && !cursors.length) return [elsewhere, note('Nothing is held here.')];
     return [
+      elsewhere,
       !held.length ? note('No more are held.') : grid(['Transaction', 'Reason', 'Row', 'What is wrong', 'It lifts by itself when'], held.map(hold => [
         hold.transaction,
         tag(holdReason(hold.reason), 'held'),

@@ -3,6 +3,7 @@ import {get} from './api.js';
 import {keepDoubtsOf} from './commit.js';
 import {button, digits, html, note, problem} from './dom.js';
 import {dropStrayTyping} from './keys.js';
+import {lookForLosses, watchLossesOf} from './losses.js';
 import {announce} from './notice.js';
 import {present} from './page.js';
 import {statusBar} from './status.js';
@@ -112,6 +113,7 @@ function run(network) {
       state = {status: JSON.stringify(status), outages: state.outages + (isAway ? 1 : 0)};
       isAway = false;
       bar.show(status, tellPage(state));
+      lookForLosses(status);
     } catch (error) {
       clearTimeout(overdue);
       fail(error.status === 401 ? REFUSED : error.message);
@@ -135,6 +137,7 @@ function run(network) {
   });
   dropStrayTyping();
   keepDoubtsOf(network.user);
+  watchLossesOf(network.user);
   layOut();
   poll();
 }

@@ -4,6 +4,7 @@ import {conflictsView} from './conflicts.js';
 import {html, problem} from './dom.js';
 import {holdsView} from './holds.js';
 import {strayTyping} from './keys.js';
+import {losses} from './losses.js';
 import {networkView} from './network.js';
 import {notice} from './notice.js';
 import {namePlaceholders} from './placeholders.js';
@@ -70,7 +71,7 @@ export function present(main, network, firstState) {
     restsUntil = start + Math.max(LEAST_GAP_MS, isWorthRetrying ? 0 : (1 + REST) * (performance.now() - start));
   }
 
-  const notices = html('div', {class: 'notices'}, doubts, notice, strayTyping);
+  const notices = html('div', {class: 'notices'}, doubts, notice, strayTyping, losses);
   try {
     const [name, ...parts] = location.hash.slice(1).split('/').map(decodeURIComponent);
     view = VIEWS[name](network, refresh, ...parts);

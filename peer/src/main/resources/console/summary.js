@@ -14,6 +14,7 @@ export function summarise(status, isReturning) {
   const live = status.links.filter(link => link.connected);
   const cut = status.links.filter(link => !link.connected);
   const stuck = cut.filter(link => link.backlog);
+  const holding = status.links.filter(link => link.held);
   // One that is away may have the new one by now, and is named anyway.
   const behind = status.behind.filter(peer => live.some(link => link.peer === peer) && !status.ahead.includes(peer));
   const left = [
@@ -21,6 +22,7 @@ export function summarise(status, isReturning) {
     !status.offline && stuck.length > 0 && `${digits(total(stuck, 'backlog'))} waiting to go to ${peers(stuck)}`,
     status.on_one_disk > 0 && `${count(status.on_one_disk, 'transaction')} on this disk alone`,
     status.held > 0 && `${count(status.held, 'transaction')} held`,
+    holding.length > 0 && `${count(total(holding, 'held'), 'transaction')} from here held at ${peers(holding)}`,
     status.collisions.count > 0 && `${count(status.collisions.count, 'row')} entered twice with different values, see Conflicts`,
     status.orphans.count > 0 && `${count(status.orphans.count, 'edit')} found no row${status.orphans.rows.length ? `, such as in ${status.orphans.rows[0]}` : ''}; see Conflicts`,
     status.changing && 'following a change of the network',
@@ -33,7 +35,7 @@ export function summarise(status, isReturning) {
     : [`${live.length} of ${count(status.links.length, 'link')} up`, cut.length > 0 && `no link to ${peers(cut)}`];
   // What a neighbour that is away has for this peer is not known.
   const rest = !left.length && !status.offline && (cut.length ? 'nothing to send' : 'nothing left to do here');
-  const isAtRisk = stuck.length > 0 || status.collisions.count + status.orphans.count > 0 || (status.on_one_disk > 0 && !live.length);
+  const isAtRisk = stuck.length + holding.length > 0 || status.collisions.count + status.orphans.count > 0 || (status.on_one_disk > 0 && !live.length);
   return {
     mood: status.problem ? 'trouble' : status.offline ? 'offline' : isAtRisk ? 'waiting' : '',
     phrases: [...links, ...left, rest].filter(Boolean),

@@ -74,6 +74,7 @@ final class FrameReader {
             return;
         }
         link.heardUnsent = header.unsent();
+        link.heardHeld = header.held();
         link.hasHeardHeader = true;
         delivery.deposits.shown().heard(link);
         link.heardRun = header.run();

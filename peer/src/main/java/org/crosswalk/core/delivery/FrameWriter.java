@@ -128,7 +128,7 @@ final class FrameWriter {
     }
 
     /** Adds the link's frame, if one is due. Returns when its next heartbeat is. */
-    long finish(Link link, long nowMs, List<Ready.Frame> frames) {
+    long finish(Link link, int held, long nowMs, List<Ready.Frame> frames) {
         boolean willAnswer = link.openDebts > 0 || outboxes.isSealingFor(link);
         boolean owes = willAnswer
                 || link.taken > link.toldTaken
@@ -137,8 +137,10 @@ final class FrameWriter {
                 || strain.isDeaf();
         boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
                 || link.flow.owesEcho()
+                || held != link.toldHeld
                 || (deposits.owesConfirmation(link) && !willAnswer);
         if (link.out != null || link.messages != null || isUrgent || (owes && nowMs >= link.sentMs + HEARTBEAT_MS)) {
+            link.toldHeld = held;
             frames.add(new Ready.Frame(link.name, link.connection, frame(link, nowMs)));
             link.out = null;
             link.messages = null;
@@ -169,7 +171,8 @@ final class FrameWriter {
                         link.flow.send(sections.length),
                         link.flow.echo(),
                         isBusy,
-                        link.unsent)
+                        link.unsent,
+                        link.toldHeld)
                 .write(new Encoder(sections.length + messages.length + 32));
         link.words.forEach(word -> out.octet(Section.WORD.code()).number(word));
         link.words.clear();

@@ -10,6 +10,7 @@ import org.crosswalk.core.store.Encoder;
  * @param sentBytes with {@code echoedBytes}, the counts of {@link Flow}
  * @param isBusy the sender has more work than it can do at once
  * @param unsent how many more messages it has queued for the addressee
+ * @param held how many of the addressee's own transactions it holds for a constraint
  */
 record Header(
         long life,
@@ -20,7 +21,8 @@ record Header(
         long sentBytes,
         long echoedBytes,
         boolean isBusy,
-        long unsent) {
+        long unsent,
+        long held) {
     /** The frame's first byte. */
     static final int KIND = 1;
 
@@ -34,7 +36,8 @@ record Header(
                 .number(sentBytes)
                 .number(echoedBytes)
                 .flag(isBusy)
-                .number(unsent);
+                .number(unsent)
+                .number(held);
     }
 
     /** From after the first byte. */
@@ -48,6 +51,7 @@ record Header(
                 in.number(),
                 in.number(),
                 in.flag(),
+                in.number(),
                 in.number());
     }
 }

@@ -155,6 +155,7 @@ final class ReportsInJson {
             out.writeBooleanField("connected", link.connected() && !failed);
             out.writeNumberField("backlog", link.backlog());
             out.writeNumberField("incoming", link.incoming());
+            out.writeNumberField("held", link.held());
             if (ages != null && ages.firstInLine().get(link.peer()) instanceof Instant time) {
                 out.writeStringField("first_in_line", time.toString());
             }

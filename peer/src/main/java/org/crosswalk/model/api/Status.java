@@ -48,6 +48,6 @@ public record Status(
     /** {@code rows} names the first few, in words. */
     public record Rows(long count, List<String> rows) {}
 
-    /** {@code backlog} is still to go to the neighbour, and {@code incoming} still to come from it. */
-    public record Link(String peer, boolean connected, long backlog, long incoming) {}
+    /** {@code backlog} is still to go to the neighbour, and {@code incoming} still to come from it. It held {@code held} of this peer's own transactions when it was last heard. */
+    public record Link(String peer, boolean connected, long backlog, long incoming, long held) {}
 }

@@ -72,11 +72,11 @@ class QuietTest {
     }
 
     private static Status a(boolean idle, long activity, boolean connected) {
-        return status("a", false, idle, activity, new Status.Link("b", connected, 0, 0));
+        return status("a", false, idle, activity, new Status.Link("b", connected, 0, 0, 0));
     }
 
     private static Status b(boolean offline, boolean connected) {
-        return status("b", offline, true, 0, new Status.Link("a", connected, 0, 0));
+        return status("b", offline, true, 0, new Status.Link("a", connected, 0, 0, 0));
     }
 
     private static Status status(String peer, boolean offline, boolean idle, long activity, Status.Link link) {

@@ -139,6 +139,32 @@ class ConsoleOfGradesTest extends WithRegistry {
     }
 
     @Test
+    void aLaptopThatIsBackTellsWhatIsHeldAndWhatHasLost() throws IOException {
+        registry.ok("offline", "laptop");
+        browser.signIn(registry, "laptop");
+        browser.awaitText("header", "Offline");
+        browser.click("Edit");
+        browser.type("[name=grade]", "8\n");
+        browser.awaitText(".note", "Saved as");
+        registry.commit("laptop", "INSERT INTO grade VALUES (9, 'LAW1', 5)");
+        registry.commit("north", "UPDATE exam SET grade = 3");
+
+        registry.ok("online", "laptop");
+
+        browser.awaitText("header", "1 transaction from here held at north");
+        browser.awaitMatch(".problem", "has lost .*student 1, course LAW1");
+        browser.driver.navigate().refresh();
+        browser.click("Holds");
+        browser.awaitText(".problem", "north holds 1 transaction from here");
+        browser.awaitText(".problem", "has lost");
+
+        browser.click("Dismiss");
+        registry.commit("north", "INSERT INTO student VALUES (9, 'Di', 'Law')");
+        browser.awaitText("header", "nothing left to do here");
+        assertThat(browser.texts(".notices .problem")).isEmpty();
+    }
+
+    @Test
     void whyNamesNoCampusThatHasOnlyRepeatedACoursesCode() {
         registry.commit("west", "INSERT INTO result VALUES (2, 'LAW1', 'A')");
         registry.commit("north", "INSERT INTO enrolment VALUES (3, 'south'); INSERT INTO exam VALUES (3, 'LAW1', 3)");

@@ -1,5 +1,7 @@
 package org.crosswalk.core.admission.holds;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,6 +44,7 @@ final class StandingHolds {
     private final TreeSet<Tau> putOff = new TreeSet<>();
 
     private int count;
+    private final Multiset<Integer> origins = HashMultiset.create();
     private Consumer<Tau> onAdd = _ -> {};
 
     StandingHolds(Plan plan, Batch batch, Visibility visibility) {
@@ -100,6 +103,10 @@ final class StandingHolds {
         return count;
     }
 
+    int countOf(int origin) {
+        return count == 0 ? 0 : origins.count(origin);
+    }
+
     boolean isEmpty() {
         return count == 0;
     }
@@ -126,6 +133,7 @@ final class StandingHolds {
 
     private void note(Tau writer, Footprint footprint) {
         count++;
+        origins.add(writer.origin());
         footprint.reads().forEach(slot -> slots.add(slot + READERS));
         footprint.writes().forEach(slot -> slots.add(slot + WRITERS));
         if (visibility.isStrict(writer)) {
@@ -241,6 +249,7 @@ final class StandingHolds {
                 return true;
             });
         }
+        origins.remove(writer.origin());
         if (--count == 0) {
             slots.clear();
         }
