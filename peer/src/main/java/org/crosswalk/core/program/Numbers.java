@@ -118,7 +118,7 @@ public record Numbers(
 
     /** The same for the peers that have these tables. */
     public List<Version> versionsAround(IntStream tables) {
-        return textsOf(tables.filter(table -> table < tableCount())
+        return textsOf(tables.filter(table -> table >= 0 && table < tableCount())
                 .map(peersOfTables::get)
                 .flatMap(this::mappingsOf)
                 .sorted()
