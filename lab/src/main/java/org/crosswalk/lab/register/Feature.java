@@ -1,6 +1,6 @@
 package org.crosswalk.lab.register;
 
-/** What a history for the {@link Ledger} may have, beside inserts, updates and an author's fresh numbers and codes. */
+/** What a history for the {@link Ledger} may have, beside inserts and updates. */
 enum Feature {
     /** One peer is offline, and both sides go on. */
     OUTAGES,
@@ -25,5 +25,7 @@ enum Feature {
     /** One campus keeps the student's name on each exam. */
     FLAT,
     /** Mappings lead only one way, in a ring or with no way back. */
-    ONE_WAY
+    ONE_WAY,
+    /** Students and courses get new numbers and codes. */
+    NAMES
 }
