@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that an edit sets, named alike at every campus.
  *
- * @param student the student's number, or empty if it is about none
+ * @param student the student's first number, or empty if it is about none
  * @param rest the rest of its natural key
  */
 record Cell(Topic topic, String student, String rest) {
@@ -18,6 +18,8 @@ record Cell(Topic topic, String student, String rest) {
         ENROLMENT,
         PROGRAMME,
         FACULTY,
+        /** A new one only. */
+        NUMBER,
         CREDITS;
 
         /** Credits stand in the exams of many students, and are left to the final check. */
@@ -39,15 +41,17 @@ record Cell(Topic topic, String student, String rest) {
         Map<String, Object> values = edit.set() == null ? key : edit.set();
         String table = edit.table();
         if (table.equals(words.exam())) {
-            Cell cell = new Cell(
-                    Topic.GRADE, natural(key.get("student"), Rows::number), natural(key.get("course"), Rows::code));
+            Cell cell = new Cell(Topic.GRADE, student(key.get("student")), natural(key.get("course"), Rows::code));
             Object grade = values.get(words.grade());
             return new Setting(cell, grade == null ? ABSENT : family.scale().letter(grade.toString()));
         } else if (table.equals(words.enrolment())) {
-            String student = natural(key.get("student"), Rows::number);
+            String student = student(key.get("student"));
             return new Setting(new Cell(Topic.ENROLMENT, student, String.valueOf(key.get("campus"))), PRESENT);
         } else if (table.equals(words.student())) {
-            String student = natural(key.getOrDefault(words.number(), key.get("id")), Rows::number);
+            String student = student(key.getOrDefault(words.number(), key.get("id")));
+            if (edit.set() != null && values.containsKey(words.number())) {
+                return setting(Topic.NUMBER, student, "", values.get(words.number()));
+            }
             return values.containsKey("name")
                     ? setting(Topic.NAME, student, "", values.get("name"))
                     : setting(Topic.FACULTY, student, "", values.get("faculty"));
@@ -60,6 +64,10 @@ record Cell(Topic topic, String student, String rest) {
 
     private static Setting setting(Topic topic, String student, String rest, @Nullable Object value) {
         return new Setting(new Cell(topic, student, rest), String.valueOf(value));
+    }
+
+    private static String student(@Nullable Object key) {
+        return Rows.firstNumber(natural(key, Rows::number));
     }
 
     private static String natural(@Nullable Object key, IntFunction<String> ofSurrogate) {

@@ -55,7 +55,7 @@ final class Checker {
         List<Student> students = registers.known(campus).stream()
                 .sorted(Comparator.comparingInt(student -> student.id))
                 .toList();
-        for (Page<Student> page : Page.split(students, STUDENTS_IN_A_PAGE, student -> Rows.number(student.id))) {
+        for (Page<Student> page : Page.split(students, STUDENTS_IN_A_PAGE, student -> Rows.number(student))) {
             students(rows, page);
         }
         courses(rows, census);
@@ -127,7 +127,7 @@ final class Checker {
         List<Map<String, Object>> exams = new ArrayList<>();
         for (Student student : page.items()) {
             Map<String, Object> number =
-                    rows.has(STUDENT_IDS) ? Map.of(words.number(), Rows.number(student.id)) : Map.of();
+                    rows.has(STUDENT_IDS) ? Map.of(words.number(), Rows.number(student)) : Map.of();
             for (int place = 0; place < student.route.size(); place++) {
                 enrolments.add(joined(rows.enrolment(student, place), number));
             }

@@ -70,17 +70,23 @@ public final class CountCommand implements Callable<Integer> {
     @Option(names = "--surrogate", description = "Play the surrogate week, in which half of the peers are laptops.")
     private boolean surrogate;
 
+    @Option(
+            names = "--renumber",
+            description =
+                    "Generate a week in which one edit in 500 is a student's new number, and 1%% of the campuses are offline.")
+    private boolean renumbers;
+
     @Spec
     private CommandSpec spec;
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        int most = surrogate ? 0 : Math.min(Examiners.MOST, Examiner.MOST_OF_A_CAMPUS * (peers - 1));
+        int most = surrogate || renumbers ? 0 : Math.min(Examiners.MOST, Examiner.MOST_OF_A_CAMPUS * (peers - 1));
         if (laptops != 0 && (laptops < 0 || laptops > most)) {
             throw new ParameterException(spec.commandLine(), "--laptops must be from 0 to " + most + " here");
         }
-        Registers registers =
-                Intake.generate(new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate).checked(spec));
+        Registers registers = Intake.generate(
+                new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate, renumbers).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, folder);
         Examiners examiners = new Examiners(registers.consortium, laptops);
         examiners.addTo(folder);

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -70,9 +71,20 @@ final class CountedWeek {
         Traffic traffic = new Traffic(registers, 2000, random);
         try (Snapshot before = new Snapshot(registers.consortium, network, bench)) {
             bench.report(1);
+            if (registers.plan.renumbers()) {
+                Outage.draw(registers.consortium, Outage.PERCENT_BESIDE_NEW_NUMBERS, random)
+                        .forEach(campus -> traffic.down.set(campus.index()));
+            }
+            setOnline(traffic.down, false);
             work(traffic, new Schedule(registers, rate, random), seconds, before);
         }
         return traffic;
+    }
+
+    private void setOnline(BitSet campuses, boolean isOnline) {
+        campuses.stream()
+                .forEach(campus ->
+                        bench.setOnline(registers.consortium.campus(campus).name(), isOnline));
     }
 
     private void work(Traffic traffic, Schedule schedule, int seconds, Tables before) throws IOException {
@@ -96,6 +108,7 @@ final class CountedWeek {
                 report("running, up to " + second + " s");
             }
         }
+        setOnline(traffic.down, true);
         examiners.setOnline(bench, true);
         out.println("at rest " + (bench.nowMs() - startMs - seconds * 1000L) + " virtual ms after the load");
         report("running");

@@ -114,6 +114,16 @@ record Description(Report report) {
         }
     }
 
+    void newNumbers(Traffic traffic) {
+        report.figure(
+                Kind.NEW_NUMBER.label,
+                "%s; %s while a host was offline, which regraded %s under the old one"
+                        .formatted(
+                                count(traffic.mix.of(Kind.NEW_NUMBER)),
+                                count(traffic.renumberings.behindAnOutage),
+                                count(traffic.renumberings.regraded)));
+    }
+
     private static String range(IntSummaryStatistics values) {
         if (values.getCount() == 0) {
             return "no";

@@ -12,7 +12,7 @@ record Ids(Registers registers, Campus campus) {
     private static final long IDS_OF_A_CAMPUS = 100_000_000_000L;
 
     Object student(Student student) {
-        return has(STUDENT_IDS) ? id(isNumbered(student, student.numberedAt), student.id) : Rows.number(student.id);
+        return has(STUDENT_IDS) ? id(isNumbered(student, student.numberedAt), student.id) : Rows.number(student);
     }
 
     Object course(int courseId) {

@@ -12,7 +12,8 @@ enum Kind {
     CATALOGUE("catalogue edits", 0),
     FAN_OUT("changes of credits", 0),
     RESOLUTION("real ids given", 0),
-    WITHDRAWAL("undos of real ids", 0);
+    WITHDRAWAL("undos of real ids", 0),
+    NEW_NUMBER("new numbers", 0);
 
     final String label;
     final double share;

@@ -33,7 +33,7 @@ final class LiveRun {
     private final Readers readers;
     private final Tracker tracker = new Tracker();
     private final Lane live = new Lane();
-    private final BitSet down = new BitSet();
+    private final BitSet down;
 
     LiveRun(Site site, Registers registers, Peers peers, RunOptions options, Report report) {
         this.site = site;
@@ -45,6 +45,7 @@ final class LiveRun {
 
         random = new SplittableRandom(registers.plan.seed() + registers.runs).split();
         traffic = new Traffic(registers, options.fanOutRows, random);
+        down = traffic.down;
         readers = new Readers(registers, peers);
     }
 
@@ -84,6 +85,9 @@ final class LiveRun {
             new Description(report).traffic(traffic, seconds);
             if (registers.plan.surrogate()) {
                 new Description(report).surrogates(traffic, registers.consortium);
+            }
+            if (registers.plan.renumbers()) {
+                new Description(report).newNumbers(traffic);
             }
             report.heading("Timings");
             timings(verdict, absences);

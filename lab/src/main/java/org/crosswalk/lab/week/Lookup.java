@@ -16,7 +16,7 @@ final class Lookup {
 
     static Lookup student(Family family, Student student) {
         Family.Words words = family.words();
-        return new Lookup(Joins.none(words.student()), is(words.number(), Rows.number(student.id)));
+        return new Lookup(Joins.none(words.student()), is(words.number(), Rows.number(student)));
     }
 
     static Lookup course(Family family, int courseId) {
@@ -30,7 +30,7 @@ final class Lookup {
     static Lookup exam(Family family, Student student, Grade grade) {
         return new Lookup(
                 Joins.ofExam(family),
-                is(Joins.number(family), Rows.number(student.id)) + " AND "
+                is(Joins.number(family), Rows.number(student)) + " AND "
                         + isSection(family, Registers.sectionId(student, grade)));
     }
 

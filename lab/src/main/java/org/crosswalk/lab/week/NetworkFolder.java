@@ -12,7 +12,7 @@ final class NetworkFolder {
     static void write(Plan plan, Consortium consortium, Path folder) throws IOException {
         for (Campus campus : consortium.campuses()) {
             Path peer = Files.createDirectories(folder.resolve("peers").resolve(campus.name()));
-            Files.writeString(peer.resolve("schema.sql"), Schema.of(campus.family()));
+            Files.writeString(peer.resolve("schema.sql"), Schema.of(campus.family(), plan.renumbers()));
             String link = campus.equals(consortium.laptop()) ? "" : "link = \"" + plan.link(campus) + "\"\n";
             Files.writeString(peer.resolve("peer.toml"), "api = \"" + plan.api(campus) + "\"\n" + link);
         }

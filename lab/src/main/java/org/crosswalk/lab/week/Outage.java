@@ -5,12 +5,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * Some campuses work offline throughout, and a hub is killed halfway and stays dead. The campus that keeps the catalogue
  * is spared, so that the catalogue edits go on.
  */
 final class Outage implements Trouble {
+    static final double PERCENT_BESIDE_NEW_NUMBERS = 1;
+
     private final Stage stage;
     private final int killSecond;
     private final Campus hub;
@@ -20,16 +23,27 @@ final class Outage implements Trouble {
     Outage(Stage stage, double offlinePercent, int killSecond) {
         this.stage = stage;
         this.killSecond = killSecond;
-        Consortium consortium = stage.registers().consortium;
-        List<Campus> others =
-                new ArrayList<>(consortium.campuses().subList(Consortium.LARGEST + 1, consortium.size() - 1));
-        hub = Collections.max(
-                others,
+        hub = hub(stage.registers().consortium);
+        offline = draw(stage.registers().consortium, offlinePercent, stage.random());
+    }
+
+    private static List<Campus> candidates(Consortium consortium) {
+        return consortium.campuses().subList(Consortium.LARGEST + 1, consortium.size() - 1);
+    }
+
+    private static Campus hub(Consortium consortium) {
+        return Collections.max(
+                candidates(consortium),
                 Comparator.comparingInt(campus -> consortium.partnerships().partnerCount(campus.index())));
-        others.remove(hub);
-        Collections.shuffle(others, stage.random());
-        offline = others.stream()
-                .limit((long) Math.ceil(consortium.size() * offlinePercent / 100))
+    }
+
+    /** The campuses that are to work offline. */
+    static List<Campus> draw(Consortium consortium, double percent, RandomGenerator random) {
+        List<Campus> others = new ArrayList<>(candidates(consortium));
+        others.remove(hub(consortium));
+        Collections.shuffle(others, random);
+        return others.stream()
+                .limit((long) Math.ceil(consortium.size() * percent / 100))
                 .toList();
     }
 

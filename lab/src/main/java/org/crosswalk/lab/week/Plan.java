@@ -5,9 +5,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 
 /** What a network is generated from. Peers are dealt to the hosts in turn, so that each host gets its share of hubs. */
-record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort, boolean surrogate) {
+record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort, boolean surrogate, boolean renumbers) {
     Plan(int peers, long rows, long seed, List<String> hosts, int firstPort) {
-        this(peers, rows, seed, hosts, firstPort, false);
+        this(peers, rows, seed, hosts, firstPort, false, false);
     }
 
     /** Fewer campuses could not have as many partnerships as the workload asks for. */
@@ -16,6 +16,9 @@ record Plan(int peers, long rows, long seed, List<String> hosts, int firstPort, 
             throw new ParameterException(
                     command.commandLine(),
                     surrogate ? "--peers must be even, and from 14 to 3000" : "--peers must be from 12 to 3000");
+        }
+        if (surrogate && renumbers) {
+            throw new ParameterException(command.commandLine(), "--renumber needs the standard week");
         }
         return this;
     }

@@ -24,6 +24,7 @@ final class Readers {
 
     private final Peers peers;
     private final Consortium consortium;
+    private final boolean renumbers;
     /** At each campus, the students who have a grade there from before the run. No clerk deletes their last one. */
     private final List<List<Student>> graded;
     /** Its own, so that reading does not change which edits are drawn. */
@@ -36,6 +37,7 @@ final class Readers {
     Readers(Registers registers, Peers peers) {
         this.peers = peers;
         consortium = registers.consortium;
+        renumbers = registers.plan.renumbers();
         random = new SplittableRandom(registers.plan.seed() - registers.runs);
         graded = consortium.campuses().stream()
                 .map(campus -> registers.known(campus).stream()
@@ -62,7 +64,10 @@ final class Readers {
     private void ask(Campus campus, Student student, long dueNanos) throws InterruptedException {
         try {
             boolean empty = peers.reader(campus)
-                    .query(transcript(campus.family(), student))
+                    .query(
+                            renumbers
+                                    ? transcriptUnderAnyNumber(campus.family(), student)
+                                    : transcript(campus.family(), student))
                     .get(LIMIT_SECONDS, TimeUnit.SECONDS)
                     .isEmpty();
             if (empty) {
@@ -79,6 +84,16 @@ final class Readers {
     }
 
     static String transcript(Family family, Student student) {
+        return transcript(family, "= '%s'".formatted(Rows.number(student)));
+    }
+
+    /** A reader cannot know whether her new number has arrived. */
+    private static String transcriptUnderAnyNumber(Family family, Student student) {
+        String first = Rows.number(student.id);
+        return transcript(family, "BETWEEN '%s' AND '%sZ'".formatted(first, first));
+    }
+
+    private static String transcript(Family family, String testOfNumber) {
         Family.Words words = family.words();
         Joins joins = Joins.ofExam(family);
         if (!family.has(STUDENT_IDS)) {
@@ -87,8 +102,8 @@ final class Readers {
         if (!family.has(COURSE_IDS)) {
             joins = joins.course(family, "t");
         }
-        return "SELECT s.name, c.title, t.%s, t.taken_on%s%s WHERE s.%s = '%s' ORDER BY t.taken_on, c.title"
-                .formatted(words.grade(), joins.names(), joins.from(), words.number(), Rows.number(student.id));
+        return "SELECT s.name, c.title, t.%s, t.taken_on%s%s WHERE s.%s %s ORDER BY t.taken_on, c.title"
+                .formatted(words.grade(), joins.names(), joins.from(), words.number(), testOfNumber);
     }
 
     private synchronized void succeed(long nanos) {

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 /** Keeps the model between the steps of a benchmark. The consortium is not stored, since the plan fixes it. */
 final class RegistersFile {
     private static final int VERSION = 2;
+    /** Such a model ends with how often each student has got a new number. */
+    private static final int VERSION_WITH_NEW_NUMBERS = 3;
 
     private RegistersFile() {}
 
@@ -24,7 +26,7 @@ final class RegistersFile {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
             Plan plan = registers.plan;
-            out.writeInt(VERSION);
+            out.writeInt(plan.renumbers() ? VERSION_WITH_NEW_NUMBERS : VERSION);
             out.writeInt(plan.peers());
             out.writeLong(plan.rows());
             out.writeLong(plan.seed());
@@ -46,6 +48,9 @@ final class RegistersFile {
             for (Student student : registers.students()) {
                 write(student, out);
             }
+            for (Student student : plan.renumbers() ? registers.students() : List.<Student>of()) {
+                out.writeByte(student.numberChanges);
+            }
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
@@ -55,7 +60,8 @@ final class RegistersFile {
             throw new IOException(file + " is missing: nothing was generated here, or a run was cut short");
         }
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-            if (in.readInt() != VERSION) {
+            int version = in.readInt();
+            if (version != VERSION && version != VERSION_WITH_NEW_NUMBERS) {
                 throw new IOException(file + " was written by another version of the workload");
             }
             Registers registers = new Registers(new Plan(
@@ -64,7 +70,8 @@ final class RegistersFile {
                     in.readLong(),
                     List.of(in.readUTF().split(",", -1)),
                     in.readInt(),
-                    in.readBoolean()));
+                    in.readBoolean(),
+                    version == VERSION_WITH_NEW_NUMBERS));
             registers.runs = in.readInt();
             for (int[] counters : List.of(registers.programmeEditions, registers.creditChanges)) {
                 for (int index = 0; index < counters.length; index++) {
@@ -76,6 +83,9 @@ final class RegistersFile {
             }
             for (int left = in.readInt(); left > 0; left--) {
                 readStudent(in, registers);
+            }
+            for (Student student : registers.plan.renumbers() ? registers.students() : List.<Student>of()) {
+                student.numberChanges = in.readByte();
             }
             return registers;
         }

@@ -85,6 +85,10 @@ final class Replay {
                 values.put(
                         new Cell(Cell.Topic.NAME, student(first), ""),
                         text(row.get(change.table().position("name"))));
+                String number = text(row.get(change.table().position(words.number())));
+                if (!number.equals(student(first))) {
+                    values.put(new Cell(Cell.Topic.NUMBER, student(first), ""), number);
+                }
                 if (!family.has(FACULTY_ON_EXAM)) {
                     values.put(new Cell(Cell.Topic.FACULTY, student(first), ""), faculty(change.table(), row));
                 }
@@ -101,7 +105,8 @@ final class Replay {
     }
 
     private String student(Value key) {
-        return naturalKey(family.words().student(), family.words().number(), key);
+        return Rows.firstNumber(
+                naturalKey(family.words().student(), family.words().number(), key));
     }
 
     private String naturalKey(String table, String column, Value key) {

@@ -8,6 +8,7 @@ import static org.crosswalk.lab.week.Family.Trait.FACULTY_ON_EXAM;
 import static org.crosswalk.lab.week.Family.Trait.SECTIONS;
 import static org.crosswalk.lab.week.Family.Trait.STUDENT_IDS;
 
+import com.google.common.base.CharMatcher;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.function.Supplier;
 record Rows(Registers registers, Campus campus) {
     /** Stands for any placeholder, since their identities are the peers' own business. */
     static final String PLACEHOLDER = "<placeholder>";
+
+    static final int MOST_NUMBER_CHANGES = 25;
 
     private static final List<String> FACULTIES =
             List.of("Law", "Medicine", "Engineering", "Humanities", "Economics", "Natural Sciences", "Music");
@@ -40,6 +43,16 @@ record Rows(Registers registers, Campus campus) {
     /** Of one width, so that numbers sort as their ids do. */
     static String number(int studentId) {
         return "S" + (100_000_000 + studentId);
+    }
+
+    /** A new number is the first one with a letter, so it sorts in the same place. */
+    static String number(Student student) {
+        return number(student.id) + (student.numberChanges == 0 ? "" : (char) ('A' + student.numberChanges - 1));
+    }
+
+    /** The number that she was registered under. */
+    static String firstNumber(String number) {
+        return CharMatcher.inRange('A', 'Z').trimTrailingFrom(number);
     }
 
     static String code(int courseId) {
@@ -108,7 +121,7 @@ record Rows(Registers registers, Campus campus) {
     Map<String, Object> student(Student student) {
         int place = student.route.placeOf(campus.index());
         Map<String, Object> row = new LinkedHashMap<>(studentKey(student));
-        row.put(words().number(), number(student.id));
+        row.put(words().number(), number(student));
         row.put("name", name(student));
         row.put("email", "s" + student.id + "@" + student.home().name() + ".example");
         if (!has(FACULTY_ON_EXAM)) {

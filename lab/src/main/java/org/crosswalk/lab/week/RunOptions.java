@@ -73,8 +73,11 @@ final class RunOptions {
         if (laptopEdits > 0) {
             troubles.add(new LaptopReturn(stage, laptopEdits, laptopTransaction));
         }
-        if (offlinePercent > 0 || killHub) {
-            troubles.add(new Outage(stage, offlinePercent, killHub ? seconds / 2 : -1));
+        boolean needsAnOfflineHost =
+                stage.registers().plan.renumbers() && offlinePercent == 0 && mishapSeconds == 0 && !losesDisk;
+        double percent = needsAnOfflineHost ? Outage.PERCENT_BESIDE_NEW_NUMBERS : offlinePercent;
+        if (percent > 0 || killHub) {
+            troubles.add(new Outage(stage, percent, killHub ? seconds / 2 : -1));
         }
         if (mishapSeconds > 0) {
             troubles.add(new Mishaps(stage, Duration.ofSeconds(mishapSeconds)));

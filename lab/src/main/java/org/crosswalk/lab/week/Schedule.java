@@ -19,7 +19,8 @@ final class Schedule {
         CATALOGUE,
         FAN_OUT,
         REAL_IDS,
-        WITHDRAWAL
+        WITHDRAWAL,
+        NEW_NUMBER
     }
 
     record Slot(long dueNanos, Job job, int size) {
@@ -30,11 +31,13 @@ final class Schedule {
 
     private static final double HELD_TRANSACTIONS = 0.001;
     private static final double GIVINGS_FOR_AN_EDIT = 0.01;
+    private static final double NEW_NUMBERS_FOR_AN_EDIT = 0.002;
     private static final int FIRST_LIFT_SECOND = 5;
     private static final int FAN_OUT_EVERY_SECONDS = 10;
 
     private final Habits habits;
     private final boolean surrogate;
+    private final boolean renumbers;
     private final int rate;
     private final RandomGenerator random;
     private final Map<Job, Double> owed = new EnumMap<>(Job.class);
@@ -42,6 +45,7 @@ final class Schedule {
     Schedule(Registers registers, int rate, RandomGenerator random) {
         habits = registers.habits;
         surrogate = registers.plan.surrogate();
+        renumbers = registers.plan.renumbers();
         this.rate = rate;
         this.random = random;
     }
@@ -58,6 +62,7 @@ final class Schedule {
         fill(slots, second, Job.HOLD, HELD_TRANSACTIONS * transactions);
         // Half of the holds lift, and half stand at the end.
         fill(slots, second, Job.LIFT, second < FIRST_LIFT_SECOND ? 0 : HELD_TRANSACTIONS * transactions / 2);
+        fill(slots, second, Job.NEW_NUMBER, renumbers ? NEW_NUMBERS_FOR_AN_EDIT * rate : 0);
         int singlesSoFar = slots.stream().mapToInt(Slot::size).sum();
         fill(slots, second, Job.SINGLE, habits.inSingles() * rate - singlesSoFar);
         fill(slots, second, Job.SHEET, (1 - habits.inSingles()) * rate);

@@ -24,9 +24,11 @@ final class Schema {
 
     private Schema() {}
 
-    static String of(Family family) {
+    /** @param renumbers whether a student's enrolments and exams follow her to a new number */
+    static String of(Family family, boolean renumbers) {
         Family.Words words = family.words();
-        String student = "student " + reference(family.has(STUDENT_IDS), words.student(), words.number());
+        String student = "student " + reference(family.has(STUDENT_IDS), words.student(), words.number())
+                + only(renumbers, " ON UPDATE CASCADE");
         boolean sections = family.has(SECTIONS);
         String id = only(sections, "id INTEGER PRIMARY KEY");
         String identifies = sections ? "UNIQUE" : "PRIMARY KEY";

@@ -11,11 +11,12 @@ final class Student {
     Route route;
     int nameChanges;
     int facultyChanges;
+    int numberChanges;
 
     /** One bit for each place at which the registry has replaced the student's placeholder by an id of its own. */
     int numberedAt;
 
-    /** The route is newer than this run's start, so the registries on it may not have the student yet. */
+    /** The route or the number is newer than this run's start, so the registries may not have the student under it yet. */
     boolean moved;
 
     List<NewVisit> newVisits = List.of();

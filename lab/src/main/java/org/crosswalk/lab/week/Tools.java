@@ -120,7 +120,7 @@ final class Tools {
         List<String> numbers = rows.registers().own(rows.campus()).stream()
                 .filter(student -> !student.grades.isEmpty())
                 .limit(MOST_IMPORTED_ROWS)
-                .map(student -> Rows.number(student.id))
+                .map(student -> Rows.number(student))
                 .toList();
         Path sheet = Files.write(
                 site.folder().resolve("sheet.csv"),

@@ -14,7 +14,11 @@ final class Traffic {
     /** The campuses at which no clerk works just now. */
     final BitSet closed = new BitSet();
 
+    /** The campuses that hear nothing during the whole run. */
+    final BitSet down = new BitSet();
+
     final Mix mix;
+    final Renumberings renumberings;
     final FanOuts fanOuts;
     final long[] editsAt;
     final IntSummaryStatistics sheets = new IntSummaryStatistics();
@@ -36,6 +40,7 @@ final class Traffic {
         origins = new Zipf(registers.consortium.homes(), Consortium.SKEW);
         corrections = new Corrections(registers, random);
         realIds = new RealIds(registers, random);
+        renumberings = new Renumberings(registers, random);
         fanOuts = new FanOuts(registers, fanOutRows);
         editsAt = new long[registers.consortium.size()];
     }
@@ -50,8 +55,9 @@ final class Traffic {
             case FAN_OUT -> counted(fanOuts.next(closed));
             case REAL_IDS -> counted(somewhere(campus -> realIds.give(campus, slot.second())));
             case WITHDRAWAL -> counted(realIds.withdraw(slot.second(), closed));
+            case NEW_NUMBER -> counted(somewhere(campus -> renumberings.give(campus, down, closed)));
         };
-        conflicts += written.size() == 2 ? 1 : 0;
+        conflicts += slot.job() == Schedule.Job.CONFLICT && !written.isEmpty() ? 1 : 0;
         for (Transaction transaction : written) {
             editsAt[transaction.origin.index()] += transaction.size();
             holds += transaction.heldAt.isEmpty() ? 0 : 1;

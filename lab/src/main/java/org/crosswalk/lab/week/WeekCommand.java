@@ -50,6 +50,12 @@ public final class WeekCommand implements Callable<Integer> {
     @Option(names = "--surrogate", description = "Generate the surrogate week, in which half of the peers are laptops.")
     private boolean surrogate;
 
+    @Option(
+            names = "--renumber",
+            description =
+                    "Generate a week in which one edit in 500 is a student's new number, and 1%% of the campuses are offline.")
+    private boolean renumbers;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the network, its rows and the edits.")
     private long seed = 1;
 
@@ -106,6 +112,9 @@ public final class WeekCommand implements Callable<Integer> {
         require(
                 !week.registers().plan.surrogate() || options.suitTheSurrogateWeek(),
                 "the surrogate week goes with none of --audit, --laptop-edits and --resolve");
+        require(
+                week.registers().plan.renumbers() ? options.laptopEdits == 0 && options.resolvedCells == 0 : !renumbers,
+                "--renumber must be given when the network is generated, and goes with neither --laptop-edits nor --resolve");
         if (steps.contains("generate") || steps.contains("run")) {
             week.describe();
         }
@@ -139,7 +148,8 @@ public final class WeekCommand implements Callable<Integer> {
             throw new IOException(
                     site.folder() + " already holds a network: remove it, or reuse it with --steps up,run,check,down");
         }
-        Registers registers = Intake.generate(new Plan(peers, rows, seed, hosts, firstPort, surrogate).checked(spec));
+        Registers registers =
+                Intake.generate(new Plan(peers, rows, seed, hosts, firstPort, surrogate, renumbers).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, site.network());
         RegistersFile.write(registers, site.model());
         if (!steps.contains("up")) {

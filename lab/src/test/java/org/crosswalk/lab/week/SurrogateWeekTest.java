@@ -17,7 +17,7 @@ class SurrogateWeekTest {
 
     @Test
     void everyRowIsRightAfterRealIdsHaveComeAndGone(@TempDir Path folder) throws Exception {
-        Registers registers = Intake.generate(new Plan(14, 24_000, 1, List.of("127.0.0.1"), 10_000, true));
+        Registers registers = Intake.generate(new Plan(14, 24_000, 1, List.of("127.0.0.1"), 10_000, true, false));
         NetworkFolder.write(registers.plan, registers.consortium, folder.resolve("network"));
         Network network = NetworkReader.read(folder.resolve("network"));
         Bench bench = new Bench(network, new byte[32]);
