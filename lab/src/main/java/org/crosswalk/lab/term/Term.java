@@ -1,0 +1,212 @@
+package org.crosswalk.lab.term;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.crosswalk.lab.scenario.Scenario;
+import org.crosswalk.lab.sim.Cluster;
+import org.crosswalk.lab.sim.Host;
+import org.crosswalk.lab.sim.Observer;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.lab.sim.Timing;
+import org.crosswalk.model.api.Hold;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+
+/** One seed's term. Each peer has a clerk, who sends a transaction again, under its id, until it has an answer. */
+final class Term implements Observer {
+    /** @param rate transactions a second, at all peers together */
+    record Settings(List<Keys> kinds, List<Work> work, List<Mishaps.Fault> faults, int seconds, int rate) {}
+
+    private static final int FAULTS_AT_ONCE = 2;
+    private static final int RETRY_MS = 200;
+    private static final int READ_EVERY_MS = 1_000;
+    private static final int PATIENCE_MS = 600_000;
+    private static final int COURSES_OF_A_CAMPUS = 4;
+    /** A row that the clerk has read may have changed before its transaction is taken. */
+    private static final Set<String> RIGHTFUL_REFUSALS = Set.of("stale", "missing_row");
+
+    final Registries registries;
+    final List<Breach> breaches = new ArrayList<>();
+
+    private final Settings settings;
+    private final SplittableRandom random;
+    private final Roll roll = new Roll();
+    private final Map<String, Witness> witnesses = new TreeMap<>();
+    private final Set<Host> asked = new HashSet<>();
+    private final List<Work> deck;
+    private final Cluster cluster;
+    private final Mishaps mishaps;
+    private final long endMs;
+
+    private Term(Settings settings, long seed) throws IOException {
+        this.settings = settings;
+        random = new SplittableRandom(seed);
+        registries = Registries.draw(settings.kinds, random);
+        registries.peers().forEach(peer -> witnesses.put(peer, new Witness(peer, registries, roll)));
+        deck = settings.work.stream()
+                .flatMap(work -> Collections.nCopies(work.weight, work).stream())
+                .toList();
+        cluster = new Cluster(Scenario.networkOf(registries.setting()), seed, Timing.USUAL, this);
+        endMs = cluster.nowMs() + settings.seconds * 1_000L;
+        mishaps = new Mishaps(cluster, settings.faults, random.split(), asked::contains, endMs);
+    }
+
+    static Term play(Settings settings, long seed) {
+        try {
+            Term term = new Term(settings, seed);
+            term.run();
+            return term;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Neighbouring letters have half of their courses in common. */
+    static List<String> coursesOf(String campus) {
+        int first = (campus.charAt(0) - 'a') * COURSES_OF_A_CAMPUS / 2;
+        return IntStream.range(first, first + COURSES_OF_A_CAMPUS)
+                .mapToObj(number -> "C" + number)
+                .toList();
+    }
+
+    private void run() {
+        try {
+            open();
+            cluster.runFor(endMs - cluster.nowMs());
+            if (!cluster.runUntil(() -> mishaps.areOver() && asked.isEmpty(), PATIENCE_MS)) {
+                throw new AssertionError("a peer never became ready");
+            }
+            cluster.runUntilQuiet();
+        } catch (AssertionError e) {
+            breaches.add(new Breach("failure", Throwables.getStackTraceAsString(Throwables.getRootCause(e)), 0));
+            return;
+        }
+        cluster.hosts().forEach(host -> breaches.addAll(witness(host.name()).judge(view(host.read()), holds(host))));
+    }
+
+    private void open() {
+        cluster.startAll();
+        for (String campus : registries.campuses().keySet()) {
+            Sent courses = new Sent(campus, Work.REGISTER, cluster.nowMs());
+            clerk(cluster.host(campus), courses).enterCourses(coursesOf(campus));
+            if (!(cluster.commit(campus, null, courses.edits) instanceof Outcome.Committed)) {
+                throw new AssertionError(campus + " refused its courses");
+            }
+        }
+        for (Host host : cluster.hosts()) {
+            work(host);
+            watch(host);
+        }
+        IntStream.range(0, FAULTS_AT_ONCE).forEach(_ -> mishaps.plan());
+    }
+
+    private Clerk clerk(Host host, Sent sent) {
+        return new Clerk(registries, roll, random, host.tables().peer(), view(host.tables()), sent);
+    }
+
+    private boolean serves(Host host) {
+        return host.isUp() && !host.isPaused() && !mishaps.isWiping(host);
+    }
+
+    private void work(Host host) {
+        cluster.after(1 + random.nextInt(2_000 * witnesses.size() / settings.rate), () -> {
+            if (cluster.nowMs() >= endMs) {
+                return;
+            }
+            Sent sent = new Sent(host.name(), deck.get(random.nextInt(deck.size())), cluster.nowMs());
+            if (serves(host)) {
+                clerk(host, sent).write();
+            }
+            if (sent.edits.isEmpty()) {
+                work(host);
+            } else {
+                roll.sent.add(sent);
+                asked.add(host);
+                send(host, "request-" + roll.sent.size(), sent);
+            }
+        });
+    }
+
+    private void send(Host host, String id, Sent sent) {
+        if (!host.isUp()) {
+            cluster.after(RETRY_MS, () -> send(host, id, sent));
+            return;
+        }
+        cluster.submit(host.name(), id, sent.edits, answer -> {
+            if (answer instanceof Outcome.Unavailable) {
+                cluster.after(RETRY_MS, () -> send(host, id, sent));
+                return;
+            }
+            sent.answer = answer;
+            if (!(answer instanceof Outcome.Refused refusal)) {
+                sent.then.run();
+            } else if (!RIGHTFUL_REFUSALS.contains(refusal.code())) {
+                breaches.add(new Breach(
+                        "refused",
+                        sent + ": " + refusal,
+                        sent.students.stream().findFirst().orElse(0L)));
+            }
+            asked.remove(host);
+            work(host);
+        });
+    }
+
+    private void watch(Host host) {
+        if (serves(host)) {
+            witness(host.name()).read(cluster.nowMs(), view(host.read()), holds(host));
+        }
+        if (cluster.nowMs() < endMs) {
+            cluster.after(READ_EVERY_MS, () -> watch(host));
+        }
+    }
+
+    @Override
+    public void stepped(String peer, Step step, Tables tables) {
+        witness(peer).step(cluster.nowMs(), view(tables));
+    }
+
+    @Override
+    public void recovered(String peer, Tables tables) {
+        witness(peer).step(cluster.nowMs(), view(tables));
+    }
+
+    private Witness witness(String peer) {
+        return Objects.requireNonNull(witnesses.get(peer));
+    }
+
+    private View view(Tables tables) {
+        return new View(tables, registries.keys(tables.peer().name()));
+    }
+
+    private static List<Hold> holds(Host host) {
+        return host.engine().held(null, Integer.MAX_VALUE);
+    }
+
+    int committed() {
+        return (int) roll.sent.stream().filter(Sent::isCommitted).count();
+    }
+
+    /** The faults, and the transactions that concern a student, or with 0 all of them, in the order of time. */
+    List<String> story(long student) {
+        return Stream.concat(
+                        mishaps.log.stream(),
+                        roll.sent.stream()
+                                .filter(sent -> student == 0 || sent.students.contains(student))
+                                .map(Sent::toString))
+                .sorted(Comparator.comparingLong(line -> Long.parseLong(line.substring(0, line.indexOf(' ')))))
+                .toList();
+    }
+}
