@@ -1,0 +1,87 @@
+package org.crosswalk.lab.term;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.crosswalk.lab.scenario.Scenario;
+import org.crosswalk.lab.sim.Tables;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.model.value.Value;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TermTest {
+    private static final long ADA = 1;
+
+    private final Registries registries =
+            new Registries(Map.of("a", Keys.CODES, "b", Keys.CODES), List.of("ab"), List.of());
+    private final Roll roll = new Roll();
+    private final Witness witness = new Witness("b", registries, roll);
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void noPromiseIsBrokenUnderFaults(long seed) {
+        List<Work> work =
+                Stream.of(Work.values()).filter(each -> each != Work.RENUMBER).toList();
+
+        Term term = Term.play(
+                new Term.Settings(List.of(Keys.values()), work, List.of(Mishaps.Fault.values()), 40, 6), seed);
+
+        assertThat(term.breaches).isEmpty();
+        assertThat(term.committed()).isGreaterThan(50);
+    }
+
+    @Test
+    void theWitnessNoticesEachPlantedFault() throws IOException {
+        Sent registration = committed(1);
+        roll.students.put(ADA, new Roll.Student(registration, Set.of("a", "b"), false));
+        long number = roll.enter(new Cell(Cell.Topic.NUMBER, ADA), registration);
+        long name = roll.enter(new Cell(Cell.Topic.NAME, ADA), registration);
+        Sent correction = committed(2);
+        long newNumber = roll.enter(new Cell(Cell.Topic.NUMBER, ADA), correction);
+        long newName = roll.enter(new Cell(Cell.Topic.NAME, ADA), correction);
+        long lastName = roll.enter(new Cell(Cell.Topic.NAME, ADA), committed(3));
+
+        witness.step(1, showing(number, name));
+        witness.step(2, showing(number, newName));
+        witness.read(3, showing(number, lastName), List.of());
+        witness.step(4, showing(newNumber, name));
+        witness.step(5, showing(newNumber, number));
+        witness.step(6, new View(new Tables(peer()), Keys.CODES));
+        witness.step(7, showing(newNumber, lastName));
+
+        assertThat(witness.judge(showing(newNumber, newName), List.of()).stream()
+                        .map(Breach::kind)
+                        .distinct())
+                .containsExactly("split", "overtaken", "backwards", "astray", "flicker", "returns", "wrong at rest");
+    }
+
+    private Sent committed(int number) {
+        Sent sent = new Sent("a", Work.RENAME, number);
+        sent.answer = new Outcome.Committed("a:" + number, String.valueOf(number));
+        roll.sent.add(sent);
+        return sent;
+    }
+
+    private Peer peer() throws IOException {
+        return Scenario.networkOf(registries.setting()).peer("b");
+    }
+
+    private View showing(long number, long name) throws IOException {
+        Tables tables = new Tables(peer());
+        Value key = new Value.Text("R" + number);
+        tables.apply(List.of(new Step.Change(
+                Objects.requireNonNull(tables.peer().tables().get("student")),
+                List.of(key),
+                List.of(key, new Value.Int(ADA), new Value.Text("N" + name)))));
+        return new View(tables, Keys.CODES);
+    }
+}
