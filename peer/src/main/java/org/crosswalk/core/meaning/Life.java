@@ -100,6 +100,11 @@ public final class Life {
         return false;
     }
 
+    /** When it first came under this key. */
+    Tau firstArrival() {
+        return arrivals.size() > 0 ? arrivals.get(0) : since;
+    }
+
     /** When it last left, up to this time; or 0. */
     Tau leftBy(Tau time) {
         return left.isAtMost(time) ? left : departures.only(time::isAtLeast).last();
