@@ -2,9 +2,12 @@ package org.crosswalk.core.edit;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
@@ -17,10 +20,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
     /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone, or its author has known it as one row. */
     void forEachPart(Draft draft, Image row, BiConsumer<Image.Piece, Tau> erase) {
         boolean travels = draft.isDeleted || row.own() == null;
-        Tau latest = row.witnesses().stream()
-                .map(witness -> witness.claim().support().age())
-                .max(Tau::compareTo)
-                .orElseThrow();
+        Tau latest = latestInsert(row);
         if (row.own() instanceof Image.Piece own && !row.parts().contains(own)) {
             erase.accept(own, Tau.NONE);
         }
@@ -34,10 +34,28 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                     && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.takesEdits() && !staysNamed) {
-                erase.accept(part, travels ? Tau.max(latest, part.life().since()) : Tau.NONE);
+                erase.accept(
+                        part,
+                        travels && !isOnlyOwn(part.life())
+                                ? Tau.max(latest, part.life().since())
+                                : Tau.NONE);
                 hideAgain(draft.rel, part, erase);
             }
         }
+    }
+
+    /** A relay gives one support for all who have entered a row, so a later insert may show only by its values. */
+    private static Tau latestInsert(Image row) {
+        return Stream.concat(
+                        row.witnesses().stream().map(witness -> witness.claim().support()),
+                        row.cells().stream().flatMap(List::stream).filter(Cell::isInsert))
+                .map(Cell::age)
+                .reduce(Tau.NONE, Tau::max);
+    }
+
+    /** Its copies end with it. Whatever others have entered under its key, its author has not seen. */
+    private static boolean isOnlyOwn(Life life) {
+        return life.births().size() == 1 && life.isOnlyOwn();
     }
 
     /** The later values of a row that was hidden before have shown in this one, and so go with it. */
