@@ -217,8 +217,7 @@ final class Arrivals {
         session.commit();
         PeerRows rows = new PeerRows(remote);
         for (SharedTable shared : installation.tables().values()) {
-            if (shared.columns().stream().anyMatch(column -> column.generator() != null)
-                    && remote.client().status().placeholders() > 0) {
+            for (long left = Placeholders.idsOfARow(shared); left > 0 && remote.client().status().placeholders() > 0; left--) {
                 rows.scan(shared, "Giving ids to", reporter, placeholders::fill);
             }
         }

@@ -79,8 +79,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
                     session,
                     remote.peer(),
                     defined.mappingsOf(peer),
-                    Files.readString(network.resolve("peers", peer, "schema.sql")),
-                    mostRows);
+                    Files.readString(network.resolve("peers", peer, "schema.sql")), mostRows, progress);
             if (!reporter.hasStarted()
                     && session.texts("SHOW max_slot_wal_keep_size").contains("-1")) {
                 progress.note(

@@ -78,7 +78,7 @@ final class Capture implements Lane {
             slot.skipToNow(session, trail);
             return trail;
         } catch (SQLException e) {
-            if (!NO_PUBLICATION_OR_SPARE_SLOT.contains(String.valueOf(e.getSQLState()))) {
+            if (!(e instanceof Slot.GapException) && !NO_PUBLICATION_OR_SPARE_SLOT.contains(String.valueOf(e.getSQLState()))) {
                 throw e;
             }
             session.rollback();
@@ -142,7 +142,9 @@ final class Capture implements Lane {
     /** Takes all commits so far, in transactions of its own, for a caller that sends them next. */
     void takeToSend() throws SQLException {
         unsent.clear();
-        take(mark(), true);
+        if (slot.mayHaveMore()) {
+            take(mark(), true);
+        }
         if (slot.isDueToBeFreed()) {
             session.run("UPDATE crosswalk.state SET lsn = ?", slot.readLsn());
             session.commit();
@@ -251,8 +253,8 @@ final class Capture implements Lane {
     }
 
     /**
-     * The log has an update that takes a row to another partition as a delete and then an insert. So are two statements, and therefore it must
-     * keep a generated id. Or else nothing but the partition may differ, and that may not be who the row is or whose.
+     * For an update across partitions that {@link PartitionMoves} has not marked, as in the log that an earlier release has left. It looks like a
+     * DELETE and an INSERT, and therefore it must keep a generated id. Or else nothing but the partition may differ, and that may not be who the row is or whose.
      */
     private static boolean changesPartition(RowChange delete, RowChange insert) {
         SharedTable shared = insert.shared();

@@ -16,7 +16,7 @@ public final class Catalog {
     private static final int OLDEST_VERSION = 12;
 
     private static final String TABLES = """
-            SELECT c.oid, n.nspname, c.relname, EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')
+            SELECT c.oid, n.nspname, c.relname, EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident))
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
             WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND n.nspname !~ '^(pg_|information_schema$|crosswalk$)'
               AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
@@ -52,13 +52,16 @@ public final class Catalog {
                  FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
                    LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
                  WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
+                (SELECT 'PRIMARY KEY (' || string_agg(pg_get_indexdef(indexrelid, place, true), ', ' ORDER BY place) || ')'
+                 FROM pg_index, generate_series(1, indnkeyatts) place
+                 WHERE indrelid = c.oid AND indisreplident AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)),
                 (SELECT string_agg(pg_get_constraintdef(oid), E',\\n  ' ORDER BY contype <> 'p', conname)
                  FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'u', 'f', 'c', 'x') AND conparentid = 0))),
               (SELECT string_agg(pg_get_indexdef(indexrelid) || ';', E'\\n' ORDER BY indexrelid::regclass::text)
                FROM pg_index WHERE indrelid = c.oid AND indisvalid
                  AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u', 'x'))),
               (SELECT string_agg(pg_get_triggerdef(oid) || ';', E'\\n' ORDER BY tgname)
-               FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal),
+               FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal AND tgname <> 'crosswalk_moves'),
               (SELECT string_agg(format('CREATE TABLE %1$s (); ALTER TABLE %2$s ATTACH PARTITION %1$s;', relid, c.oid::regclass), E'\\n' ORDER BY relid::text)
                 FROM pg_partition_tree(c.oid) WHERE level > 0 AND (EXISTS (SELECT FROM pg_constraint WHERE conrelid = relid AND coninhcount = 0)
                   OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid WHERE indrelid = relid AND indisunique AND NOT i.relispartition))),
@@ -123,7 +126,7 @@ public final class Catalog {
                     "write " + found.stream().map(Found::toString).collect(joining(" or ")) + " for " + name);
         }
         if (!found.getFirst().hasKey()) {
-            throw new IllegalArgumentException(found.getFirst() + " has no primary key, and a peer's tables need one");
+            throw new IllegalArgumentException(found.getFirst() + " has no primary key, and a peer's tables need one; a UNIQUE NOT NULL rule will do after ALTER TABLE ... REPLICA IDENTITY USING INDEX");
         }
         return found.getFirst();
     }

@@ -238,8 +238,8 @@ final class ForeignKeys {
     /** Only who may update a row may lock it. PostgreSQL's own check does so as its owner, at any update of a child that this transaction has written. */
     private void lockAsTheirOwner(Rule rule, SharedTable child, List<List<Value>> keys) throws SQLException {
         if (!session.texts("""
-                SELECT 1 FROM (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal UNION SELECT ev_class FROM pg_rewrite) t
-                WHERE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ?::oid""", child.oid()).isEmpty()) {
+                SELECT 1 FROM (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal AND tgname <> ? UNION SELECT ev_class FROM pg_rewrite) t
+                WHERE coalesce(pg_partition_root(tgrelid)::oid, tgrelid) = ?::oid""", PartitionMoves.TRIGGER, child.oid()).isEmpty()) {
             throw new SQLException(
                     "attach needs GRANT UPDATE on a column of %s to lock its rows, since %s has triggers or rules"
                             .formatted(rule.parent().table(), child.name()),

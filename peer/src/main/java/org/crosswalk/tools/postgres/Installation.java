@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import org.crosswalk.tools.sheet.Progress;
 import com.google.common.collect.Ordering;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -52,10 +53,13 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
               WHERE prpubid = p.oid AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL)""";
 
     /** Makes what is missing, all or nothing, and keeps any other {@code attach} out while the session lasts. */
-    static Installation open(Session session, Peer peer, List<Mapping> mappings, String schemaText, int mostRows)
-            throws SQLException {
+    static Installation open(Session session, Peer peer, List<Mapping> mappings, String schemaText, int mostRows, Progress progress) throws SQLException {
         for (String lack : session.texts(LACKS)) {
             throw new IllegalArgumentException(lack);
+        }
+        OtherTools others = new OtherTools(session);
+        if (session.texts("SELECT to_regclass('crosswalk.state')").isEmpty()) {
+            others.requireNoPublicationOfAllTables();
         }
         List<String> state = claim(session, peer);
         Alterations.takeOver(session);
@@ -85,6 +89,10 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         }
         Shape shape = Shape.of(session, tables.values());
         EarlierInstallation.takeOver(session, tables.values(), shape);
+        for (String role : others.letReadersOfAllTablesIn()) {
+            progress.note("The role " + role + " may read all tables, as pg_dump does, and now those in the schema crosswalk too.");
+        }
+        PartitionMoves.haveMarkedOnlyIn(session, tables.values());
         session.commit();
         return new Installation(state.get(0), state.get(1), shape, tables, mostRows);
     }
@@ -97,6 +105,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
                         list + " has edits that are nowhere else; save and delete them first");
             }
         }
+        PartitionMoves.haveMarkedOnlyIn(session, List.of());
         Slot.drop(session, slot);
         session.run("DROP PUBLICATION IF EXISTS crosswalk; DROP SCHEMA crosswalk CASCADE");
         session.commit();

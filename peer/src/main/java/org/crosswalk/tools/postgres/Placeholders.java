@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -31,11 +32,9 @@ record Placeholders(Session session, Installation installation, PeerWriter write
     /** The key and unique columns in which a row has a placeholder that no NULL can stand in for. */
     static List<Integer> lackingIds(SharedTable shared, @Nullable List<Value> row) {
         List<Integer> lacking = new ArrayList<>();
-        Table table = shared.table();
         for (int i = 0; row != null && i < row.size(); i++) {
             if (row.get(i) instanceof Value.Placeholder
-                    && table.columns().get(i).notNull()
-                    && (table.key().contains(i) || Iterables.contains(Iterables.concat(table.uniques()), i))) {
+                    && needsAnId(shared.table(), i)) {
                 lacking.add(i);
             }
         }
@@ -93,6 +92,16 @@ record Placeholders(Session session, Installation installation, PeerWriter write
         return filled;
     }
 
+    /** How many ids PostgreSQL may have to make for one row. */
+    static long idsOfARow(SharedTable shared) {
+        return shared.all().stream().filter(i -> shared.columns().get(i).generator() != null && needsAnId(shared.table(), i)).count();
+    }
+
+    private static boolean needsAnId(Table table, int column) {
+        return table.columns().get(column).notNull()
+                && (table.key().contains(column) || Iterables.contains(Iterables.concat(table.uniques()), column));
+    }
+
     /** The first column of the row after for which PostgreSQL can make an id, or -1. */
     static int fillable(RowChange row) {
         return lackingIds(row.shared(), row.after()).stream()
@@ -134,22 +143,47 @@ record Placeholders(Session session, Installation installation, PeerWriter write
     }
 
     /** Passes over the keys that are taken, as in a table that was loaded with its ids. It may give more than is asked for, or fewer. */
-    private List<Value> draw(SharedTable shared, int column, int count) throws SQLException {
+    private List<Value> draw(SharedTable shared, int column, int count) throws SQLException, IOException {
         List<Value> free = new ArrayList<>();
+        Set<Value> seen = new HashSet<>();
         var _ = session.attempt(() -> {
             for (int drawn = 0; free.size() < count && drawn < count + MOST_IDS_A_DRAW; ) {
                 int more = Math.max(count - free.size(), (drawn - free.size()) / 8);
-                List<RowKey> ids = Lists.transform(
-                        session.evaluate(shared, column, more),
-                        id -> new RowKey(shared.table().name(), List.of(id)));
-                var taken = session.findInBases(installation, shared.key().equals(List.of(column)) ? ids : List.of());
-                ids.stream()
-                        .filter(id -> !taken.containsKey(id))
-                        .forEach(id -> free.add(id.values().getFirst()));
+                List<Value> ids = unseen(session.evaluate(shared, column, more), seen);
+                if (ids.isEmpty()) {
+                    return;
+                }
+                Set<Value> taken = taken(shared, column, ids);
+                ids.stream().filter(id -> !taken.contains(id)).forEach(free::add);
                 drawn += more;
             }
         });
         return free;
+    }
+
+    /** A default such as max(id) + 1 gives one number until its row is written. The others count on from there, as they would one by one. */
+    private static List<Value> unseen(List<Value> drawn, Set<Value> seen) {
+        List<Value> ids = new ArrayList<>();
+        for (Value value : drawn) {
+            Value id = seen.contains(value) && value instanceof Value.Int(long first) ? new Value.Int(first + seen.size()) : value;
+            if (seen.add(id)) {
+                ids.add(id);
+            }
+        }
+        return ids;
+    }
+
+    /** Only a sequence remembers the ids that it has given to rows which PostgreSQL has yet to get. */
+    private Set<Value> taken(SharedTable shared, int column, List<Value> ids) throws SQLException, IOException {
+        if (!shared.key().equals(List.of(column))) {
+            return Set.of();
+        }
+        List<RowKey> keys = Lists.transform(ids, id -> new RowKey(shared.table().name(), List.of(id)));
+        Set<RowKey> taken = new HashSet<>(session.findInBases(installation, keys).keySet());
+        if (!shared.naming().isDrawn() && ids.getFirst() instanceof Value.Int) {
+            taken.addAll(new PeerRows(writer.remote()).find(keys).keySet());
+        }
+        return taken.stream().map(key -> key.values().getFirst()).collect(Collectors.toSet());
     }
 
     /** An id may be taken, or have been given meanwhile, and the children of many may be too many for one transaction. */

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class Reporter implements AutoCloseable {
 
     private static final Duration LONGEST_STANDSTILL = Duration.ofSeconds(20);
 
+    private final RateLimiter saves = RateLimiter.create(1.0 / LONGEST_STANDSTILL.toSeconds());
     private final PeerClient client;
     private final Progress progress;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
@@ -55,11 +57,11 @@ final class Reporter implements AutoCloseable {
         return hasStarted;
     }
 
+    /** The times are stored seldom, since each is a write, and they only tell the lags after the next start. */
     void save(Session session) throws SQLException {
-        session.run(
-                "UPDATE crosswalk.state SET sent_until = ?::timestamptz, arrived_until = ?::timestamptz",
-                sentUntil.toString(),
-                arrivedUntil.toString());
+        if (saves.tryAcquire()) {
+        session.run("UPDATE crosswalk.state SET sent_until = ?::timestamptz, arrived_until = ?::timestamptz", sentUntil.toString(), arrivedUntil.toString());
+        }
         held = Long.parseLong(
                 session.texts("SELECT count(*) FROM crosswalk.held").getFirst());
         orphaned = Long.parseLong(

@@ -211,6 +211,24 @@ final class Session implements AutoCloseable {
         }
     }
 
+    /** For a statement that locks a table. The applications queue behind it while it waits, so it waits only for moments. */
+    void runBetweenOthersLocks(String sql) throws SQLException {
+        while (true) {
+            try {
+                if (attempt(() -> run("SET LOCAL lock_timeout = '100ms'; " + sql)).orElse(null) instanceof SQLException refusal) {
+                    throw refusal;
+                }
+                run("SET LOCAL lock_timeout = 0");
+                return;
+            } catch (SQLException e) {
+                if (!isAboutALock(e)) {
+                    throw e;
+                }
+                run("SELECT pg_sleep(1)");
+            }
+        }
+    }
+
     /** Does the work for all but the items that PostgreSQL refuses, and gives those. */
     <T> List<T> attemptEach(List<T> items, WorkOn<T> work) throws SQLException {
         if (items.isEmpty() || attempt(() -> work.run(items)).isEmpty()) {

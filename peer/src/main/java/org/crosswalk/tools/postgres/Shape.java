@@ -21,14 +21,15 @@ record Shape(String rows, String rules) {
             typed (type) AS (
               SELECT unnest(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attname = ANY (shared))) FROM part WHERE oid = root
               UNION SELECT (SELECT greatest(typbasetype, typelem) FROM pg_type WHERE oid = type) FROM typed)
-            SELECT md5(concat(string_agg(concat_ws(' ', name, shared, root, p.oid, pg_relation_filenode(p.oid), relreplident IN ('d', 'f'),
+            SELECT md5(concat(string_agg(concat_ws(' ', name, shared, root, p.oid, pg_relation_filenode(p.oid), relreplident <> 'n',
+                (SELECT indkey::text FROM pg_index WHERE indrelid = p.oid AND indisreplident AND NOT indisprimary),
                   ARRAY(SELECT (attname, attnum, atttypid, atttypmod) FROM pg_attribute WHERE attrelid = p.oid AND attname = ANY (shared) ORDER BY attnum),
                   ARRAY(SELECT conkey::text FROM pg_constraint WHERE conrelid = p.oid AND contype = 'p'),
                   ARRAY(SELECT xmin::text FROM pg_inherits WHERE inhrelid = p.oid ORDER BY inhseqno),
                   ARRAY(SELECT oid FROM pg_publication_rel WHERE prrelid = p.oid AND prpubid = u.oid)), ',' ORDER BY p.oid),
                 ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid IN (TABLE typed) ORDER BY oid),
                 bool_and(pubinsert AND pubupdate AND pubdelete AND pubtruncate AND pubviaroot))),
-              md5(concat(string_agg(concat_ws(' ', relrowsecurity,
+              md5(concat(string_agg(concat_ws(' ', relrowsecurity, relreplident, (SELECT indexrelid FROM pg_index WHERE indrelid = p.oid AND indisreplident),
                   ARRAY(SELECT (attname, attnum, attidentity, attgenerated) FROM pg_attribute WHERE attrelid = p.oid AND attnum > 0 ORDER BY attnum),
                   ARRAY(SELECT oid FROM pg_attrdef WHERE adrelid = p.oid ORDER BY oid),
                   ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = p.oid ORDER BY inhrelid)), ',' ORDER BY p.oid),

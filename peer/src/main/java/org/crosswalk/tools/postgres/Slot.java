@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.base.Utf8;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
@@ -111,10 +112,13 @@ final class Slot implements AutoCloseable {
                 "simple",
                 "socketTimeout",
                 "0",
-                "tcpKeepAlive",
-                "true"));
+                "tcpKeepAlive", "true", "allowEncodingChanges", "true"));
         try (Statement statement = connection.createStatement()) {
             statement.execute(Session.SETTINGS + "SET wal_sender_timeout = " + SENDER_TIMEOUT.toMillis());
+            // Such a database stores any bytes. PostgreSQL would end the stream at one that is no UTF-8, also in an unshared column.
+            if ("SQL_ASCII".equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
+                statement.execute("SET client_encoding = SQL_ASCII");
+            }
         }
         return connection;
     }
@@ -215,6 +219,13 @@ final class Slot implements AutoCloseable {
         return weight;
     }
 
+    /** Whether the server has logged anything since. If not, no mark has to be written in order to find the end. */
+    boolean mayHaveMore() throws SQLException {
+        boolean hasMore = marker.texts("SELECT pg_current_wal_insert_lsn() - '0/0' > ?", readLsn).contains("t");
+        marker.commit();
+        return hasMore;
+    }
+
     boolean isDueToBeFreed() {
         return System.nanoTime() - nextFreeingNs >= 0;
     }
@@ -238,6 +249,13 @@ final class Slot implements AutoCloseable {
         marker.mark(name);
         marker.commit();
         open();
+        PartitionMoves moves = new PartitionMoves(write -> {
+            if (write.oldKey() instanceof RowKey key && !key.equals(write.newKey())) {
+                trail.noteLeft(key, write.newKey());
+            } else if (write.oldKey() == null) {
+                trail.noteInserted(Objects.requireNonNull(write.newKey()));
+            }
+        });
         for (boolean isOwn = false; stream != null; ) {
             ByteBuffer message = read();
             byte kind = message.get();
@@ -248,7 +266,12 @@ final class Slot implements AutoCloseable {
                         close();
                     }
                 }
-                case 'M' -> isOwn |= string(skip(message, 1 + Long.BYTES)).equals(installation.ownMark());
+                case 'C' -> moves.flush();
+                case 'M' -> {
+                    String prefix = string(skip(message, 1 + Long.BYTES));
+                    isOwn |= prefix.equals(installation.ownMark());
+                    moves.noteMessage(prefix);
+                }
                 case 'R' -> {
                     if (readRelation(message) instanceof Relation relation && !relation.tellsKeys()) {
                         trail.noteUnknown(relation.shared().table().name());
@@ -258,12 +281,7 @@ final class Slot implements AutoCloseable {
                     if (!isOwn
                             && relations.get(message.getInt()) instanceof Relation relation
                             && relation.tellsKeys()) {
-                        Write write = readWrite(kind, message, relation);
-                        if (write.oldKey() instanceof RowKey key && !key.equals(write.newKey())) {
-                            trail.noteLeft(key, write.newKey());
-                        } else if (write.oldKey() == null) {
-                            trail.noteInserted(Objects.requireNonNull(write.newKey()));
-                        }
+                        moves.add(readWrite(kind, message, relation));
                     }
                 }
                 case 'T' -> {
@@ -284,6 +302,7 @@ final class Slot implements AutoCloseable {
     Commit next(String mark) throws SQLException {
         open();
         List<Write> writes = new ArrayList<>();
+        PartitionMoves moves = new PartitionMoves(writes::add);
         Set<String> marks = new HashSet<>();
         weight = 0;
         while (true) {
@@ -291,7 +310,8 @@ final class Slot implements AutoCloseable {
             byte kind = message.get();
             switch (kind) {
                 case 'C' -> {
-                    readLsn = skip(message, 1 + Long.BYTES).getLong();
+                    moves.flush();
+readLsn = skip(message, 1 + Long.BYTES).getLong();
                     unread.reset().start();
                     long micros = message.getLong();
                     String name = installation.ownMark() + " " + readLsn + " " + micros;
@@ -302,7 +322,11 @@ final class Slot implements AutoCloseable {
                                     EPOCH.plus(micros, ChronoUnit.MICROS),
                                     writes);
                 }
-                case 'M' -> marks.add(string(skip(message, 1 + Long.BYTES)));
+                case 'M' -> {
+                    String prefix = string(skip(message, 1 + Long.BYTES));
+                    marks.add(prefix);
+                    moves.noteMessage(prefix);
+                }
                 case 'R' -> {
                     if (readRelation(message) instanceof Relation relation
                             && !(relation.tellsKeys()
@@ -316,7 +340,7 @@ final class Slot implements AutoCloseable {
                     if (!marks.contains(installation.ownMark())
                             && relations.get(message.getInt()) instanceof Relation relation) {
                         weight += Math.max(1, message.remaining() / RowChange.CHARS_OF_A_ROW);
-                        writes.add(readWrite(kind, message, relation));
+                        moves.add(readWrite(kind, message, relation));
                     }
                 }
                 case 'T' -> throw new GapException("a table was truncated");
@@ -353,7 +377,7 @@ final class Slot implements AutoCloseable {
     }
 
     /** An update has an old row only if its key has changed or is long, or under REPLICA IDENTITY FULL. */
-    private static Write readWrite(byte kind, ByteBuffer message, Relation relation) {
+    private static Write readWrite(byte kind, ByteBuffer message, Relation relation) throws GapException {
         SharedTable shared = relation.shared();
         List<@Nullable Value> first = readRow(message, relation);
         List<@Nullable Value> last = message.hasRemaining() ? readRow(message, relation) : first;
@@ -365,7 +389,7 @@ final class Slot implements AutoCloseable {
         return new Write(shared, kind == 'I' ? null : key, kind == 'D' ? null : last);
     }
 
-    private static List<@Nullable Value> readRow(ByteBuffer message, Relation relation) {
+    private static List<@Nullable Value> readRow(ByteBuffer message, Relation relation) throws GapException {
         List<@Nullable Value> row =
                 new ArrayList<>(Collections.nCopies(relation.shared().columns().size(), Value.NULL));
         skip(message, 1 + Short.BYTES);
@@ -373,6 +397,9 @@ final class Slot implements AutoCloseable {
             byte kind = message.get();
             byte[] text = new byte[kind == 't' ? message.getInt() : 0];
             message.get(text);
+            if (position >= 0 && !Utf8.isWellFormed(text)) {
+                throw new GapException(relation.shared().name() + "." + relation.shared().columns().get(position).name() + " has had a text that is no UTF-8");
+            }
             if (position >= 0 && kind != 'n') {
                 row.set(
                         position,

@@ -30,13 +30,27 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
 
     /** Of a table or one of its partitions. */
     private static final String OBSTACLES = """
-            SELECT CASE WHEN relreplident NOT IN ('d', 'f') THEN 'its REPLICA IDENTITY is neither DEFAULT nor FULL'
-                WHEN relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) THEN 'other tables inherit from it'
+            SELECT CASE WHEN relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) THEN 'other tables inherit from it'
                 WHEN relkind = 'f' OR relkind = 'r' AND relpersistence <> 'p' THEN c.oid::regclass || ' is unlogged or foreign, so the log lacks its rows'
                 WHEN c.oid = root AND row_security_active(c.oid) THEN 'a policy hides rows from this role, which needs BYPASSRLS'
                 WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('p', 'u', 'x') AND condeferrable)
                   THEN 'it has a DEFERRABLE key, which PostgreSQL does not check for arriving rows' END
             FROM pg_class c, CAST(? AS oid) root WHERE c.oid = root OR c.oid IN (SELECT relid FROM pg_partition_tree(root))""";
+
+    /**
+     * The table and its partitions of which the log would not tell these columns, or in which they are no key. PostgreSQL refuses all updates
+     * and deletes of a published table that has no REPLICA IDENTITY.
+     */
+    private static final String WITHOUT_THE_KEY = """
+            SELECT c.oid::regclass::text, coalesce(min(quote_ident(i.relname)), '') FROM CAST(? AS oid) root CROSS JOIN CAST(? AS text[]) key
+              JOIN pg_class c ON c.oid = root OR c.oid IN (SELECT relid FROM pg_partition_tree(root))
+              LEFT JOIN pg_index x ON indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL AND indnkeyatts = cardinality(key)
+                AND key <@ ARRAY(SELECT attname::text FROM pg_attribute
+                  WHERE attrelid = c.oid AND attnotnull AND attnum = ANY (indkey[0 : indnkeyatts - 1]))
+              LEFT JOIN pg_class i ON i.oid = indexrelid
+            GROUP BY c.oid, c.relreplident, root
+            HAVING count(*) FILTER (WHERE CASE c.relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident WHEN 'f' THEN indisunique END) = 0
+            ORDER BY c.oid <> root""";
 
     /** A domain is taken as its underlying type, so that a base has none of its rules. */
     private static final String COLUMNS = """
@@ -46,7 +60,6 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
             SELECT attname, quote_ident(attname), format_type(type, mod), format_type(type, -1),
               CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(attrelid::regclass::text, attname))
                 ELSE coalesce(pg_get_expr(adbin, adrelid), (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)) END,
-              EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND attnum = ANY (conkey)),
               t.typnamespace <> 'pg_catalog'::regnamespace,
               attname IN (SELECT k.attname FROM pg_partition_tree(a.attrelid) JOIN pg_partitioned_table ON partrelid = relid
                 JOIN pg_attribute k ON k.attrelid = partrelid AND k.attnum = ANY (partattrs) WHERE partstrat <> 'h')
@@ -97,7 +110,7 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
             require(false, table, obstacle);
         }
         Map<Integer, SharedTable.Column> columns = new TreeMap<>();
-        Set<String> key = new HashSet<>();
+        
         session.read(
                 COLUMNS + " ORDER BY attnum",
                 row -> {
@@ -115,12 +128,8 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                                         row.getString(3),
                                         row.getString(4),
                                         isConstant ? null : row.getString(5),
-                                        row.getBoolean(7),
-                                        row.getBoolean(8)));
-                    }
-                    if (row.getBoolean(6)) {
-                        key.add(row.getString(1));
-                    }
+                                        row.getBoolean(6), row.getBoolean(7)));
+}
                 },
                 oid,
                 oid);
@@ -131,10 +140,11 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                     "PostgreSQL lacks its column " + table.columns().get(i).name());
         }
         List<SharedTable.Column> ofKey = Lists.transform(table.key(), List.copyOf(columns.values())::get);
-        require(
-                key.equals(Set.copyOf(Lists.transform(ofKey, SharedTable.Column::bareName))),
-                table,
-                "it has another primary key in PostgreSQL");
+        for (List<String> lack : session.rows(WITHOUT_THE_KEY, oid, ofKey.stream().map(SharedTable.Column::bareName).toArray(String[]::new))) {
+            require(false, table, lack.getLast().isEmpty()
+                    ? "it has another primary key in PostgreSQL"
+                    : "the log would not tell its key; run ALTER TABLE %s REPLICA IDENTITY USING INDEX %s".formatted(lack.getFirst(), lack.getLast()));
+        }
         boolean isDrawn = ofKey.stream()
                 .anyMatch(column -> String.valueOf(column.generator()).contains("nextval("));
         return new SharedTable(

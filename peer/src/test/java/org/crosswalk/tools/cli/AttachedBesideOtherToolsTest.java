@@ -53,4 +53,44 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
         await("attach has started", () -> said("north").contains("Attached"));
         assertThat(said("north")).doesNotContain("Trying again");
     }
+
+    @Test
+    void aPublicationOfAllTablesIsRefusedUntilItNamesItsSchemas() throws Exception {
+        assumePublicationsCanFilter();
+        north("CREATE PUBLICATION reports FOR ALL TABLES");
+        attach("north");
+        awaitEnd("the publication reports is FOR ALL TABLES");
+        assertThat(north("SELECT to_regnamespace('crosswalk')")).isEmpty();
+
+        north("DROP PUBLICATION reports; CREATE PUBLICATION reports FOR TABLES IN SCHEMA public");
+        attach("north");
+
+        assertThat(said("north")).contains("Attached");
+        assertThat(north("SELECT DISTINCT schemaname FROM pg_publication_tables WHERE pubname = 'reports'")).isEqualTo("public");
+    }
+
+    @Test
+    void aRoleThatCouldDumpTheDatabaseStillCanAndNoOtherGainsARight() throws Exception {
+        north("""
+                CREATE ROLE backup; GRANT SELECT ON ALL TABLES IN SCHEMA public TO backup; GRANT SELECT ON ALL SEQUENCES IN SCHEMA public TO backup;
+                CREATE ROLE porter; GRANT SELECT ON guest TO porter""");
+        attach("north");
+
+        assertThat(postgres.client("pg_dump", "-d", postgres.url("admin").replaceFirst("postgres$", "north"), "--role", "backup"))
+                .contains("COPY crosswalk.state");
+        assertThat(north("SELECT has_schema_privilege('porter', 'crosswalk', 'USAGE')")).isEqualTo("f");
+    }
+
+    @Test
+    void mostRoundsWriteNothingWhileNobodyEdits() throws Exception {
+        String nextTransaction = "SELECT pg_snapshot_xmax(pg_current_snapshot())";
+        attach("north");
+
+        await("no transaction has written for several rounds", () -> {
+            String before = north(nextTransaction);
+            return north("SELECT pg_sleep(3)").isEmpty() && north(nextTransaction).equals(before);
+        });
+        north("INSERT INTO guest (number) VALUES ('S1')");
+        awaitAtBoth(GUESTS, "S1|||");
+    }
 }

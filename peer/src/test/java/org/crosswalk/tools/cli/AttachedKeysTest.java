@@ -415,20 +415,21 @@ class AttachedKeysTest extends WithLikeCampuses {
     }
 
     @Test
-    void aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo() throws Exception {
-        moveToAnotherPartition("term = 2, name = 'Ann'", "2,");
-        assertThat(registry.ok("history", "south", "visit")).contains("appeal");
+    void aRowThatChangesItsPartitionAndAValueKeepsOthersEdits() throws Exception {
+        moveToAnotherPartition("term = 2, name = 'Ann'", "2,appeal");
 
-        stopAttach("north");
-        north("SELECT pg_create_logical_replication_slot('probe', 'pgoutput')");
-        String log = """
-                SELECT data FROM pg_logical_slot_get_binary_changes('probe', NULL, NULL, 'proto_version', '1', 'publication_names', 'crosswalk')
-                WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D')""";
-        north("UPDATE visit SET term = 1, name = 'Bob'; UPDATE visit SET term = 2, name = 'Ann'");
-        String ofUpdates = north(log);
-        north(
-                "DELETE FROM visit; INSERT INTO visit VALUES ('S1', 1, 'Bob'); DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')");
-        assertThat(north(log)).hasLineCount(4).isEqualTo(ofUpdates);
+        assertThat(detach().exitCode()).isZero();
+        assertThat(north("SELECT tgname FROM pg_trigger WHERE NOT tgisinternal")).isEmpty();
+    }
+
+    @Test
+    void soDoesOneInACommitThatIsTooLargeForTheLog() throws Exception {
+        moveToAnotherPartition("term = 2, name = 'Ann'; INSERT INTO sitting (id) SELECT generate_series(1, 99)", "2,appeal");
+    }
+
+    @Test
+    void aRowThatIsEnteredInAnotherPartitionAfterADeleteIsAnother() throws Exception {
+        moveToAnotherPartition("term = 3; UPDATE visit SET term = 4; DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')", "2,");
     }
 
     @Test

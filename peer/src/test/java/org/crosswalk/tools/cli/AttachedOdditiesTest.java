@@ -1,5 +1,7 @@
 package org.crosswalk.tools.cli;
 
+import static org.crosswalk.host.process.TestNetwork.await;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -20,6 +22,79 @@ class AttachedOdditiesTest extends WithLikeCampuses {
         attach("north");
         north(statement);
         awaitEnd(cause);
+    }
+
+    @Test
+    void theIndexOfTheKeyMayBeTheReplicaIdentity() throws Exception {
+        north("INSERT INTO sitting (id) VALUES (1), (2)");
+        attach("north");
+        north("ALTER TABLE sitting REPLICA IDENTITY USING INDEX sitting_pkey");
+        north("DELETE FROM sitting WHERE id = 1; UPDATE sitting SET id = 3");
+
+        awaitAtBoth("SELECT id FROM sitting", "3");
+        assertThat(said("north")).doesNotContain("compared");
+    }
+
+    @Test
+    void aUniqueRuleStandsInForAPrimaryKeyOnceTheLogTellsIt() throws Exception {
+        north("ALTER TABLE sitting DROP CONSTRAINT sitting_pkey, ADD UNIQUE (id); INSERT INTO sitting (id) VALUES (1), (2)");
+        String advice = "ALTER TABLE sitting REPLICA IDENTITY USING INDEX sitting_id_key";
+        attach("north");
+        awaitEnd(advice);
+        north("UPDATE sitting SET seats = 5");
+
+        north(advice);
+        attach("north");
+        north("DELETE FROM sitting WHERE id = 1; UPDATE sitting SET id = 3");
+
+        awaitAtBoth("SELECT id, seats FROM sitting", "3|5");
+        registry.ok("init", "west", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--tables", "sitting");
+        assertThat(registry.folder.resolve("peers/west/schema.sql")).content().contains("PRIMARY KEY (id)");
+    }
+
+    @Test
+    void aDefaultThatCountsTheRowsGivesEachAnIdOfItsOwn() throws Exception {
+        north("""
+                CREATE FUNCTION next_id() RETURNS integer LANGUAGE sql AS 'SELECT coalesce(max(id), 0) + 1 FROM student';
+                ALTER TABLE student ALTER id SET DEFAULT next_id(), ADD CHECK (name <> 'Held')""");
+        attach("north");
+        south("INSERT INTO student (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bob')");
+        awaitRows("north", "SELECT id FROM student ORDER BY 1", "1", "2");
+        south("INSERT INTO student (number, name) VALUES ('S3', 'Held')");
+        awaitHeld(1);
+        south("INSERT INTO student (number, name) VALUES ('S4', 'Dan')");
+
+        awaitRows("north", "SELECT id FROM student ORDER BY 1", "1", "2", "4");
+    }
+
+    @Test
+    void aStrayByteInAnUnsharedColumnStopsNothing() throws Exception {
+        attachInSqlAscii();
+        north("INSERT INTO guest (number, name, remark) VALUES ('S1', 'Zoë', E'Ren\\351e')");
+        south("UPDATE guest SET by_south = 'é'");
+        awaitAtPeer("south", "SELECT name FROM guest", "Zoë");
+        south("UPDATE guest SET by_south = 'ü'");
+
+        awaitAtBoth(GUESTS, "S1|Zoë||ü");
+        assertThat(said("north")).doesNotContain("compared");
+    }
+
+    @Test
+    void oneInASharedColumnIsNamedAndWaitsForItsCorrection() throws Exception {
+        attachInSqlAscii();
+        north("INSERT INTO guest (number, name) VALUES ('S1', E'Ren\\351e')");
+        await("attach has met it", () -> said("north").contains("Trying again"));
+        assertThat(said("north")).contains("guest.name has had a text that is no UTF-8");
+        north("UPDATE guest SET name = 'Renée'");
+
+        awaitAtBoth(GUESTS, "S1|Renée||");
+    }
+
+    private void attachInSqlAscii() throws Exception {
+        sql("postgres", "DROP DATABASE north");
+        sql("postgres", "CREATE DATABASE north ENCODING 'SQL_ASCII' TEMPLATE template0");
+        north(Files.readString(network().resolve("peers/north/schema.sql")) + "ALTER TABLE guest ADD remark text");
+        attach("north");
     }
 
     @Test
