@@ -4,7 +4,6 @@ These commits are in the history, but their changes are not in the product. Each
 
 | commits | what they mend | what to know |
 |---|---|---|
-| 92984520, add81dcf, 425c9041 | In PostgreSQL: a waiting row that overrides its namesake, a row retyped during a long stop, and a key that passes on without the log | The last can stop `attach` needlessly, where a rare text has really moved between rows |
 | b8160293 | A restore that moves the start or the end of a mapping | A campus that never had a change with `--keep-rows` then loses its target some kept rows at a restore. A wider first version lost more |
 | 2ef26b61, d092daa3 | A gap in the own log after a lost disk | It may shift pinned seeds |
 

@@ -7,7 +7,10 @@ In each of these pairs, two histories leave `attach` the same input, and call fo
 | No log. (S1, Ann) has become (S1, Bob) and (S7, Ann) | Ann gets S7, and Bob is entered | S1's name is corrected, and another Ann is entered | `attach` [stops](bugs/a-number-passed-on-without-the-log-took-edits-along.md), until the change is taken back and repeated with the log | `AttachedWithoutTheLogTest` runs both |
 | Detached. (1, L101, 6) has become (1, A200, 6) | The code is corrected | A reload drops L101, and gives its id to A200 | Held, until the administrator says which | `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated`, `AttachedAgainTest` |
 | Detached. (3, Cy) has become (3, New), and its origin has deleted it | Cy's name is corrected | Cy is deleted here too, and New is entered | A new row if most values differ; otherwise listed as orphaned | `AttachedAgainTest` |
-| The log deletes (S1, term 1, Bob) and inserts (S1, term 2, Ann) | One `UPDATE`, across partitions | A `DELETE` and an `INSERT` | Two rows. Another campus's unseen edit goes with the first, as at any delete | `AttachedKeysTest.aRowThatChangesItsPartitionAndAValueIsAnotherSinceTheLogSaysSo` shows that the messages are the same bytes |
+| No log. (S1, Ann) has become (S1, Bob) | The name is corrected | Ann is deleted, and Bob is entered | `attach` stops if he has a new id, or if the peer has an edit or a child of hers that the database lacks. Otherwise they are one row, as any two with one key are | `AttachedWithoutTheLogTest` |
+| No log. (S1, Ann) has become (S7, Anne), and there is no id | Both are corrected | Ann is deleted, and Anne is entered | Two rows | none |
+
+An update across partitions was in this table, until [a trigger told the log](postgres-beside-other-tools.md#an-update-across-partitions).
 
 ## A new name while detached
 
@@ -25,3 +28,25 @@ Only the first two were built.
 
 A held commit is passed by later ones, and mostly lifts through one of them. An origin's transactions have stamps in their order, so it cannot be dated before those. Keeping them back instead would let one bad grade stop a campus. Giving only its values an earlier age is not ruled out, and was not tried.
 A comparison has no time to give: PostgreSQL keeps none with a row unless `track_commit_timestamp` is on, and none at all for a deleted one.
+
+## A commit that needs parts
+
+A campus that must hold one part shows the others.
+
+| option | outcome |
+|---|---|
+| Hold the parts together at each receiver | The cure. A seal would have to name their range, and a hold would have to take millions of rows through its trial, which already exhausts the memory. Not built |
+| Hold the commit in PostgreSQL | A hold is kept in the heap, and no later commit would lift it |
+| **Stop, until the commit is taken back or `--in-parts` is given** | Nobody sees half a commit unless its campus has said that this is harmless. A bulk update now stops the exchange until somebody looks |
+
+## Keeping the stream, and the peer's id beside each row
+
+A review expected these to replace 700 lines of guessing. They were not built, because they end only one of the three kinds of guess.
+
+| what is lost | the guess is in | would it go? |
+|---|---|---|
+| PostgreSQL's log | `Pairing`, `KeyTrail`, `DoubtfulPairs` | No. The id would be beside the copy's row, and the question is which of the table's rows that is |
+| What a restored or detached database had sent | `OldNews`, `ForgottenSteps`, `Reattachment` | No. The ids are restored or dropped with it |
+| The peer's stream | `LaterRows`, `PastMoves`, the comparison of values in `Recognition` | Yes, with ids. Keeping the stream is not enough, since a lost disk or a step too large for the heap ends it too |
+
+The third is about 300 lines. It needs exports and `expect` to carry a row's identity, so it should follow once identities travel between peers.

@@ -4,7 +4,11 @@
 
 **Cause.** A comparison pairs rows by their name. The table looks the same if S1's name is corrected and another Ann is entered, so [no pairing is right for both](../what-no-comparison-can-know.md).
 
-**Fix.** `PassedNames` stops the comparison, and names a way on for each meaning. A delete and an insert would lose the remark in the second story. A hold could not be taken back without deleting Ann, since the base has been overwritten by then.
-It costs a needless stop where a rare text has really gone from one row to another. The first form also stopped a restored database whose swap had been sent, so it does not stop if the peer has own updates of that table which the database does not know. It notices nothing if Ann is deleted or changed too: [that is open](open-limits-of-attach.md).
+**Fix.** `DoubtfulPairs` stops the comparison, and names a way on for each meaning. A delete and an insert would lose the remark in the second story. A hold could not be taken back without deleting Ann, since the base has been overwritten by then.
+It costs a needless stop where a rare text has really gone from one row to another, which `--pair-by-names` answers.
+
+The first form asked for all of a row's values under another name. That missed a plain new number, a successor under the old one, and a row that had been edited too. So one text, an id from a sequence, or the loss of all texts now suffices.
+It also made no check in a table in which the peer had own updates that the database lacked, for the sake of a restored database. One edit in the console turned it off, so that is now asked for each row.
+Stopping at every row that has changed would be sure. But then each lost slot and each restore would wait for somebody who could only guess too.
 
 **Test.** `AttachedWithoutTheLogTest`.

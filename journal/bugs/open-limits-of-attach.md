@@ -4,9 +4,7 @@
 
 | how it shows | cause | test |
 |---|---|---|
-| A row that takes a deleted one's key while the log is lost gets other campuses' edits of that one, in silence | That leaves the same table as a corrected value does | `AttachedWithoutTheLogTest.aDeletedRowsEditsDoNotPassToItsSuccessor` |
-| Their edits do not follow a row that gets a new key while the log is lost | That leaves the same table as a delete and an insert do | `AttachedWithoutTheLogTest.othersEditsFollowANewNumber` |
 | After a long stop, a waiting edit of an exam whose home has given it another term is listed as orphaned | Probably `Recognition` takes the ghost under its former name for an earlier row with its id. That was not traced | `AttachedAfterLongStopTest.aWaitingEditReachesAnExamThatHasGotAnotherTerm` |
-| A campus that must hold one part of a very large commit shows the others. So may one behind an absent peer, and the stream of its own peer has them one by one | The parts are transactions, which one seal lets through together. No frame says that they belong together | `MergedEditsTest.partsAreHeldTogether` |
+| With `--in-parts`, a campus that must hold one part of a very large commit shows the others. So may one behind an absent peer, and the stream of its own peer has them one by one | The parts are transactions, which one seal lets through together. No frame says that they belong together | `MergedEditsTest.partsAreHeldTogether` |
 
 Where no fix is possible, the manual has [a rule](../what-no-comparison-can-know.md).

@@ -1,9 +1,12 @@
 package org.crosswalk.tools.cli;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.tools.postgres.Attachment;
+import org.crosswalk.tools.postgres.Consent;
 import org.crosswalk.tools.postgres.Database;
 import org.crosswalk.tools.sheet.Progress;
 import picocli.CommandLine.Command;
@@ -33,14 +36,34 @@ final class AttachCommand implements Callable<Integer> {
             description = "Instead, removes what attach keeps in the database. The rows stay at both sides.")
     private boolean detaches;
 
+    @Option(
+            names = "--pair-by-names",
+            description =
+                    "Once attach has asked: no key or UNIQUE value has been corrected or given to another row while it lacked the log.")
+    private boolean pairsByNames;
+
+    @Option(
+            names = "--in-parts",
+            description =
+                    "Send a commit of over 100,000 rows or 50 MB as several transactions. Another campus may hold some and show the rest.")
+    private boolean sendsInParts;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Set<Consent> consents = EnumSet.noneOf(Consent.class);
+        if (pairsByNames) {
+            consents.add(Consent.PAIR_BY_NAMES);
+        }
+        if (sendsInParts) {
+            consents.add(Consent.IN_PARTS);
+        }
         Attachment attachment = new Attachment(
                 new Database(url, System.getenv()),
                 peer.network.folder,
                 peer.name(),
                 new Progress(spec.commandLine().getErr()),
-                RemoteTables.MAX_EDITS);
+                RemoteTables.MAX_EDITS,
+                consents);
         if (detaches) {
             attachment.detach();
         } else {

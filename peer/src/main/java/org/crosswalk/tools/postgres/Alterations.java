@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Which tables and columns may have been changed, since the last start, in ways of which the log says nothing. */
 final class Alterations {
@@ -50,6 +51,14 @@ final class Alterations {
                 UPDATE crosswalk.state s SET key_versions = key_versions || ARRAY(SELECT version FROM (%s) v WHERE age >= age(s.xmin)
                   AND NOT EXISTS (SELECT FROM unnest(key_versions) old WHERE starts_with(old, rtrim(version, '0123456789'))))
                 WHERE NOT EXISTS (SELECT FROM unnest(key_versions) old WHERE starts_with(old, 'table'))""".formatted(VERSIONS));
+    }
+
+    /** The oids of those that the last start did not know, and that still have the empty file with which they were made. */
+    static List<String> newEmptyPartitions(Session session) throws SQLException {
+        return session.texts("""
+                SELECT relid::oid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid, pg_partition_tree(prrelid), crosswalk.state
+                WHERE pubname = 'crosswalk' AND level > 0 AND pg_relation_size(relid) = 0 AND coalesce(pg_relation_filenode(relid), relid) = relid
+                  AND NOT EXISTS (SELECT FROM unnest(key_versions) version WHERE version LIKE 'partitions %(' || relid::oid || ',%')""");
     }
 
     /** The bases have all that has been done to the tables so far. */

@@ -217,7 +217,9 @@ final class Arrivals {
         session.commit();
         PeerRows rows = new PeerRows(remote);
         for (SharedTable shared : installation.tables().values()) {
-            for (long left = Placeholders.idsOfARow(shared); left > 0 && remote.client().status().placeholders() > 0; left--) {
+            for (long left = Placeholders.idsOfARow(shared);
+                    left > 0 && remote.client().status().placeholders() > 0;
+                    left--) {
                 rows.scan(shared, "Giving ids to", reporter, placeholders::fill);
             }
         }

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.definition.NetworkReader;
@@ -20,7 +21,8 @@ import org.crosswalk.tools.sheet.Progress;
  *
  * @param mostRows more than so many rows go through the heap in parts
  */
-public record Attachment(Database database, Path network, String peer, Progress progress, int mostRows) {
+public record Attachment(
+        Database database, Path network, String peer, Progress progress, int mostRows, Set<Consent> consents) {
     private static final Duration ROUND = Duration.ofMillis(200);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final double CHORES_A_SECOND = 0.5;
@@ -79,7 +81,9 @@ public record Attachment(Database database, Path network, String peer, Progress 
                     session,
                     remote.peer(),
                     defined.mappingsOf(peer),
-                    Files.readString(network.resolve("peers", peer, "schema.sql")), mostRows, progress);
+                    Files.readString(network.resolve("peers", peer, "schema.sql")),
+                    mostRows,
+                    progress);
             if (!reporter.hasStarted()
                     && session.texts("SHOW max_slot_wal_keep_size").contains("-1")) {
                 progress.note(
@@ -88,7 +92,7 @@ public record Attachment(Database database, Path network, String peer, Progress 
             try (Slot slot = new Slot(database, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
-                exchange(remote, outbox, new Capture(outbox, marker, slot, new PeerRows(remote)), reporter);
+                exchange(remote, outbox, new Capture(outbox, marker, slot, new PeerRows(remote), consents), reporter);
             } catch (Shape.ChangedException _) {
                 progress.note("A shared table or one of its rules has changed.");
             } catch (Slot.GapException e) {
@@ -126,8 +130,8 @@ public record Attachment(Database database, Path network, String peer, Progress 
             arrivals.resume();
             new PeerLosses(remote.client()).makeGood(outbox);
 
-            Sender sender =
-                    new Sender(outbox, toPeer, heldCommits, new OldNews(outbox, remote, feed, waiting), reporter);
+            Sender sender = new Sender(
+                    outbox, toPeer, heldCommits, new OldNews(outbox, remote, feed, waiting), reporter, consents);
             sender.send();
             new Sequences(session, installation, remote, heldCommits.all()).catchUp(reporter);
             for (boolean wasEqual = false; ; ) {

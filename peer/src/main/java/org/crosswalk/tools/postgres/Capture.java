@@ -30,9 +30,11 @@ final class Capture implements Lane {
     private final Slot slot;
     private final Outbox outbox;
     private final PeerRows peer;
+    private final Set<Consent> consents;
     private final Map<UUID, Changes> unsent = new LinkedHashMap<>();
 
-    Capture(Outbox outbox, Session marker, Slot slot, PeerRows peer) {
+    Capture(Outbox outbox, Session marker, Slot slot, PeerRows peer, Set<Consent> consents) {
+        this.consents = consents;
         this.peer = peer;
         this.session = outbox.session();
         this.installation = outbox.installation();
@@ -78,7 +80,8 @@ final class Capture implements Lane {
             slot.skipToNow(session, trail);
             return trail;
         } catch (SQLException e) {
-            if (!(e instanceof Slot.GapException) && !NO_PUBLICATION_OR_SPARE_SLOT.contains(String.valueOf(e.getSQLState()))) {
+            if (!(e instanceof Slot.GapException)
+                    && !NO_PUBLICATION_OR_SPARE_SLOT.contains(String.valueOf(e.getSQLState()))) {
                 throw e;
             }
             session.rollback();
@@ -118,15 +121,26 @@ final class Capture implements Lane {
         Pairing pairing = new Pairing(
                 session, shared -> shared, shared -> Pairing.inPostgres(shared, trail.wasTruncated(shared)), trail);
         Differences differences = new Differences(session, installation, pairing, part -> {
-            session.writeBases(Changes.inTurn(part).list());
-            outbox.add(UUID.randomUUID(), part, source);
+            Changes whole = Changes.inTurn(part);
+            session.writeBases(whole.list());
+            // Beside a whole log, the differences are mostly one commit, such as a reload. So a refusal holds them all.
+            outbox.add(UUID.randomUUID(), source == Outbox.Source.APPLICATIONS ? List.of(whole) : part, source);
         });
-        int parts = (source == Outbox.Source.FIRST_COPY
-                        ? differences.inSmallParts()
-                        : differences.checkedBy(new PassedNames(outbox, peer, trail)))
-                .read("Reading PostgreSQL", reporter);
+        if (source == Outbox.Source.FIRST_COPY) {
+            differences.inSmallParts();
+        } else if (!consents.contains(Consent.PAIR_BY_NAMES)) {
+            differences.checkedBy(
+                    (shared, pairs) -> new DoubtfulPairs(outbox, peer, trail, shared, pairs).requireNone());
+        }
+        int parts = differences.read("Reading PostgreSQL", reporter);
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.
-        outbox.setInParts(outbox.isInParts() || (parts > 1 && source != Outbox.Source.FIRST_COPY));
+        boolean isInParts = parts > 1 && source != Outbox.Source.FIRST_COPY;
+        if (isInParts && !consents.contains(Consent.IN_PARTS)) {
+            throw Consent.toPartsIsLacking("more has changed at once than one transaction can have (%,d rows or %,d MB)"
+                    .formatted(installation.mostRows(), (long)
+                            (installation.mostRows() * RowChange.CHARS_OF_A_ROW / 1e6)));
+        }
+        outbox.setInParts(outbox.isInParts() || isInParts);
         // A table that has been rewritten or truncated meanwhile has looked empty.
         installation.requireSameShape(session);
         session.run(

@@ -126,7 +126,9 @@ public final class Catalog {
                     "write " + found.stream().map(Found::toString).collect(joining(" or ")) + " for " + name);
         }
         if (!found.getFirst().hasKey()) {
-            throw new IllegalArgumentException(found.getFirst() + " has no primary key, and a peer's tables need one; a UNIQUE NOT NULL rule will do after ALTER TABLE ... REPLICA IDENTITY USING INDEX");
+            throw new IllegalArgumentException(
+                    found.getFirst()
+                            + " has no primary key, and a peer's tables need one; a UNIQUE NOT NULL rule will do after ALTER TABLE ... REPLICA IDENTITY USING INDEX");
         }
         return found.getFirst();
     }

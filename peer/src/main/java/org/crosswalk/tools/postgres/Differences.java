@@ -60,15 +60,13 @@ final class Differences {
     }
 
     /** For rows that need not show together.  */
-    Differences inSmallParts() {
+    void inSmallParts() {
         room = rowsOfAPart - 1;
-        return this;
     }
 
     /** All tables are checked before any part is read. */
-    Differences checkedBy(Check ofPairs) {
+    void checkedBy(Check ofPairs) {
         check = ofPairs;
-        return this;
     }
 
     /** Gives the number of parts. */

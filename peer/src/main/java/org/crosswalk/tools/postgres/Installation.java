@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import org.crosswalk.tools.sheet.Progress;
 import com.google.common.collect.Ordering;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;
+import org.crosswalk.tools.sheet.Progress;
 
 /**
  * What {@code attach} keeps in a database: the schema {@code crosswalk}, a publication and a slot.
@@ -53,7 +53,9 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
               WHERE prpubid = p.oid AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL)""";
 
     /** Makes what is missing, all or nothing, and keeps any other {@code attach} out while the session lasts. */
-    static Installation open(Session session, Peer peer, List<Mapping> mappings, String schemaText, int mostRows, Progress progress) throws SQLException {
+    static Installation open(
+            Session session, Peer peer, List<Mapping> mappings, String schemaText, int mostRows, Progress progress)
+            throws SQLException {
         for (String lack : session.texts(LACKS)) {
             throw new IllegalArgumentException(lack);
         }
@@ -89,8 +91,10 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         }
         Shape shape = Shape.of(session, tables.values());
         EarlierInstallation.takeOver(session, tables.values(), shape);
+        shape.storeIfOnlyEmptyPartitionsAreNew(session, tables.values());
         for (String role : others.letReadersOfAllTablesIn()) {
-            progress.note("The role " + role + " may read all tables, as pg_dump does, and now those in the schema crosswalk too.");
+            progress.note("The role " + role
+                    + " may read all tables, as pg_dump does, and now those in the schema crosswalk too.");
         }
         PartitionMoves.haveMarkedOnlyIn(session, tables.values());
         session.commit();

@@ -77,7 +77,7 @@ final class Pairing {
                         .toList();
     }
 
-    /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Null if there are none. */
+    /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Unless by_trail is true, only their values have paired or parted them. Null if there are none. */
     @Nullable
     String pairs(SharedTable shared) throws SQLException {
         return session.withoutNestedLoops(() -> Optional.ofNullable(find(shared)))
@@ -92,7 +92,7 @@ final class Pairing {
                                 i -> name(shared, i) + (shared.columns().get(i).isTextInBase() ? "::text" : "")),
                         relation.apply(shared).name());
         if (!exists("TABLE " + shared.base())) {
-            return "(SELECT %s FROM %s t LEFT JOIN %s v ON false)"
+            return "(SELECT %s, true AS by_trail FROM %s t LEFT JOIN %s v ON false)"
                     .formatted(
                             each(shared.all(), i -> "v.%1$s AS v%2$d, t.%1$s AS t%2$d".formatted(name(shared, i), i)),
                             other,
@@ -117,7 +117,7 @@ final class Pairing {
                                 shared.each(shared.key(), "t.#", ", "),
                                 each(shared.key(), i -> "o.v" + i)));
         String links = link(shared, old, fresh);
-        String pairs = "(SELECT %s FROM %s LEFT JOIN %s USING (o) FULL JOIN %s USING (n))"
+        String pairs = "(SELECT %s, by_trail IS TRUE AS by_trail FROM %s LEFT JOIN %s USING (o) FULL JOIN %s USING (n))"
                 .formatted(each(shared.all(), i -> "v" + i + ", t" + i), old, links, fresh);
         String left = "SELECT * FROM %s p WHERE v%d IS NOT NULL AND (%s) IS DISTINCT FROM (%s)"
                 .formatted(
@@ -208,7 +208,8 @@ final class Pairing {
     /** A row that has stayed under a parent's key is not the same if that key is somebody else's now. */
     private String link(SharedTable shared, String old, String fresh) throws SQLException {
         String links = "pg_temp.links_" + shared.oid();
-        session.run("CREATE TEMPORARY TABLE " + links + " (o bigint UNIQUE, n bigint UNIQUE) ON COMMIT DROP");
+        session.run("CREATE TEMPORARY TABLE " + links
+                + " (o bigint UNIQUE, n bigint UNIQUE, by_trail boolean DEFAULT true) ON COMMIT DROP");
         String byTheTrail = "INSERT INTO %s SELECT o, n FROM %s v JOIN %s t ON (%s) = (%s) WHERE NOT replaced"
                 .formatted(
                         links,
@@ -243,7 +244,7 @@ final class Pairing {
                             .findFirst()
                             .orElseThrow();
             session.run("""
-                    INSERT INTO %1$s SELECT o, n FROM %2$s v JOIN %3$s t ON ROW(%4$s)::text = ROW(%5$s)::text
+                    INSERT INTO %1$s SELECT o, n, false FROM %2$s v JOIN %3$s t ON ROW(%4$s)::text = ROW(%5$s)::text
                     WHERE NOT replaced AND ROW(%6$s) IS NOT NULL ORDER BY o, n ON CONFLICT DO NOTHING""".formatted(
                             links,
                             old,

@@ -40,7 +40,8 @@ final class PartitionMoves {
 
     /** The caller commits soon, since the applications cannot write a table whose trigger has changed until then. */
     static void haveMarkedOnlyIn(Session session, Collection<SharedTable> tables) throws SQLException {
-        String[] oids = tables.stream().map(shared -> String.valueOf(shared.oid())).toArray(String[]::new);
+        String[] oids =
+                tables.stream().map(shared -> String.valueOf(shared.oid())).toArray(String[]::new);
         for (String query : List.of(MISSING, SPARE)) {
             for (String statement : session.texts(query, TRIGGER, oids)) {
                 session.runBetweenOthersLocks(statement);

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
@@ -33,8 +33,7 @@ record Placeholders(Session session, Installation installation, PeerWriter write
     static List<Integer> lackingIds(SharedTable shared, @Nullable List<Value> row) {
         List<Integer> lacking = new ArrayList<>();
         for (int i = 0; row != null && i < row.size(); i++) {
-            if (row.get(i) instanceof Value.Placeholder
-                    && needsAnId(shared.table(), i)) {
+            if (row.get(i) instanceof Value.Placeholder && needsAnId(shared.table(), i)) {
                 lacking.add(i);
             }
         }
@@ -94,7 +93,9 @@ record Placeholders(Session session, Installation installation, PeerWriter write
 
     /** How many ids PostgreSQL may have to make for one row. */
     static long idsOfARow(SharedTable shared) {
-        return shared.all().stream().filter(i -> shared.columns().get(i).generator() != null && needsAnId(shared.table(), i)).count();
+        return shared.all().stream()
+                .filter(i -> shared.columns().get(i).generator() != null && needsAnId(shared.table(), i))
+                .count();
     }
 
     private static boolean needsAnId(Table table, int column) {
@@ -165,7 +166,9 @@ record Placeholders(Session session, Installation installation, PeerWriter write
     private static List<Value> unseen(List<Value> drawn, Set<Value> seen) {
         List<Value> ids = new ArrayList<>();
         for (Value value : drawn) {
-            Value id = seen.contains(value) && value instanceof Value.Int(long first) ? new Value.Int(first + seen.size()) : value;
+            Value id = seen.contains(value) && value instanceof Value.Int(long first)
+                    ? new Value.Int(first + seen.size())
+                    : value;
             if (seen.add(id)) {
                 ids.add(id);
             }
@@ -179,7 +182,8 @@ record Placeholders(Session session, Installation installation, PeerWriter write
             return Set.of();
         }
         List<RowKey> keys = Lists.transform(ids, id -> new RowKey(shared.table().name(), List.of(id)));
-        Set<RowKey> taken = new HashSet<>(session.findInBases(installation, keys).keySet());
+        Set<RowKey> taken =
+                new HashSet<>(session.findInBases(installation, keys).keySet());
         if (!shared.naming().isDrawn() && ids.getFirst() instanceof Value.Int) {
             taken.addAll(new PeerRows(writer.remote()).find(keys).keySet());
         }

@@ -1,8 +1,8 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -60,7 +60,10 @@ final class Reporter implements AutoCloseable {
     /** The times are stored seldom, since each is a write, and they only tell the lags after the next start. */
     void save(Session session) throws SQLException {
         if (saves.tryAcquire()) {
-        session.run("UPDATE crosswalk.state SET sent_until = ?::timestamptz, arrived_until = ?::timestamptz", sentUntil.toString(), arrivedUntil.toString());
+            session.run(
+                    "UPDATE crosswalk.state SET sent_until = ?::timestamptz, arrived_until = ?::timestamptz",
+                    sentUntil.toString(),
+                    arrivedUntil.toString());
         }
         held = Long.parseLong(
                 session.texts("SELECT count(*) FROM crosswalk.held").getFirst());

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -24,6 +25,7 @@ final class Sender {
     private final OldNews oldNews;
     private final Reattachment reattachment;
     private final Reporter reporter;
+    private final Set<Consent> consents;
 
     /** The peer may have taken the next batches just before a crash. Their edits cannot be made again, since it has gone on from there. */
     private boolean mayHaveForgotten = true;
@@ -31,8 +33,15 @@ final class Sender {
     /** The peer may have lost the end of some parts with its disk, or the database their beginning in a restore. */
     private boolean mayAwaitAPart = true;
 
-    Sender(Outbox outbox, PeerWriter writer, RefusedTransactions holds, OldNews oldNews, Reporter reporter)
+    Sender(
+            Outbox outbox,
+            PeerWriter writer,
+            RefusedTransactions holds,
+            OldNews oldNews,
+            Reporter reporter,
+            Set<Consent> consents)
             throws IOException {
+        this.consents = consents;
         reattachment = new Reattachment(outbox, writer.remote(), holds);
         this.outbox = outbox;
         this.writer = writer;
@@ -185,6 +194,10 @@ final class Sender {
             }
             commits = commits.size() == 1 ? commits.getFirst().pieces(outbox.installation()) : commits;
             if (batch.source() != Outbox.Source.FIRST_COPY) {
+                if (commits.size() > 1 && !outbox.isInParts() && !consents.contains(Consent.IN_PARTS)) {
+                    throw Consent.toPartsIsLacking(
+                            "the peer cannot take a commit as one transaction (" + e.getMessage() + ")");
+                }
                 outbox.setInParts(true);
                 writer.beginParts();
             }

@@ -215,7 +215,9 @@ final class Session implements AutoCloseable {
     void runBetweenOthersLocks(String sql) throws SQLException {
         while (true) {
             try {
-                if (attempt(() -> run("SET LOCAL lock_timeout = '100ms'; " + sql)).orElse(null) instanceof SQLException refusal) {
+                if (attempt(() -> run("SET LOCAL lock_timeout = '100ms'; " + sql))
+                                .orElse(null)
+                        instanceof SQLException refusal) {
                     throw refusal;
                 }
                 run("SET LOCAL lock_timeout = 0");

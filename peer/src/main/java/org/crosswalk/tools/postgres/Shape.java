@@ -17,7 +17,8 @@ record Shape(String rows, String rules) {
             WITH RECURSIVE part AS MATERIALIZED (
               SELECT name, to_regclass(name)::oid AS root, string_to_array(shared, chr(1)) AS shared, c.oid, relreplident, relrowsecurity
               FROM unnest(?::text[], ?::text[]) u (name, shared) LEFT JOIN pg_partition_tree(to_regclass(name)) p ON true
-                LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = coalesce(p.relid::oid, to_regclass(name)::oid) OFFSET 0) c ON true),
+                LEFT JOIN LATERAL (SELECT * FROM pg_class WHERE oid = coalesce(p.relid::oid, to_regclass(name)::oid) OFFSET 0) c ON true
+                WHERE c.oid = ANY (?::oid[]) IS NOT TRUE),
             typed (type) AS (
               SELECT unnest(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attname = ANY (shared))) FROM part WHERE oid = root
               UNION SELECT (SELECT greatest(typbasetype, typelem) FROM pg_type WHERE oid = type) FROM typed)
@@ -45,13 +46,30 @@ record Shape(String rows, String rules) {
     }
 
     static Shape of(Session session, Collection<SharedTable> tables) throws SQLException {
+        return without(List.of(), session, tables);
+    }
+
+    /** Lets the log go on past new partitions that have brought no rows, if nothing else has changed. It has all rows that they get. */
+    void storeIfOnlyEmptyPartitionsAreNew(Session session, Collection<SharedTable> tables) throws SQLException {
+        List<String> partitions = Alterations.newEmptyPartitions(session);
+        if (!partitions.isEmpty()) {
+            session.run(
+                    "UPDATE crosswalk.state SET shape = ? WHERE shape = ?",
+                    rows,
+                    without(partitions, session, tables).rows);
+        }
+    }
+
+    private static Shape without(List<String> partitions, Session session, Collection<SharedTable> tables)
+            throws SQLException {
         List<String> hashes = session.rows(
                         QUERY,
                         tables.stream().map(SharedTable::name).toArray(String[]::new),
                         tables.stream()
                                 .map(shared -> String.join(
                                         "\1", Lists.transform(shared.columns(), SharedTable.Column::bareName)))
-                                .toArray(String[]::new))
+                                .toArray(String[]::new),
+                        partitions.toArray(String[]::new))
                 .getFirst();
         return new Shape(hashes.getFirst(), hashes.getLast());
     }

@@ -1,7 +1,7 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.base.Utf8;
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -112,10 +112,14 @@ final class Slot implements AutoCloseable {
                 "simple",
                 "socketTimeout",
                 "0",
-                "tcpKeepAlive", "true", "allowEncodingChanges", "true"));
+                "tcpKeepAlive",
+                "true",
+                "allowEncodingChanges",
+                "true"));
         try (Statement statement = connection.createStatement()) {
             statement.execute(Session.SETTINGS + "SET wal_sender_timeout = " + SENDER_TIMEOUT.toMillis());
-            // Such a database stores any bytes. PostgreSQL would end the stream at one that is no UTF-8, also in an unshared column.
+            // Such a database stores any bytes. PostgreSQL would end the stream at one that is no UTF-8, also in an
+            // unshared column.
             if ("SQL_ASCII".equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
                 statement.execute("SET client_encoding = SQL_ASCII");
             }
@@ -221,7 +225,8 @@ final class Slot implements AutoCloseable {
 
     /** Whether the server has logged anything since. If not, no mark has to be written in order to find the end. */
     boolean mayHaveMore() throws SQLException {
-        boolean hasMore = marker.texts("SELECT pg_current_wal_insert_lsn() - '0/0' > ?", readLsn).contains("t");
+        boolean hasMore = marker.texts("SELECT pg_current_wal_insert_lsn() - '0/0' > ?", readLsn)
+                .contains("t");
         marker.commit();
         return hasMore;
     }
@@ -311,7 +316,7 @@ final class Slot implements AutoCloseable {
             switch (kind) {
                 case 'C' -> {
                     moves.flush();
-readLsn = skip(message, 1 + Long.BYTES).getLong();
+                    readLsn = skip(message, 1 + Long.BYTES).getLong();
                     unread.reset().start();
                     long micros = message.getLong();
                     String name = installation.ownMark() + " " + readLsn + " " + micros;
@@ -398,7 +403,8 @@ readLsn = skip(message, 1 + Long.BYTES).getLong();
             byte[] text = new byte[kind == 't' ? message.getInt() : 0];
             message.get(text);
             if (position >= 0 && !Utf8.isWellFormed(text)) {
-                throw new GapException(relation.shared().name() + "." + relation.shared().columns().get(position).name() + " has had a text that is no UTF-8");
+                throw new GapException(relation.shared().name() + "."
+                        + relation.shared().columns().get(position).name() + " has had a text that is no UTF-8");
             }
             if (position >= 0 && kind != 'n') {
                 row.set(

@@ -5,14 +5,12 @@ import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.crosswalk.model.network.Mapping;
@@ -21,6 +19,8 @@ import org.crosswalk.model.network.Table;
 
 /** Finds a peer's tables in PostgreSQL's catalogue. Of several with one name, its schema.sql tells which is meant. */
 record TableFinder(Session session, Peer peer, List<Mapping> mappings, String schemaText) {
+    private static final int MOST_COLUMNS_OF_A_RELATION = 1_600;
+
     /** With whether it is where shared tables are: in a schema that has one, or on the search path. */
     private static final String TABLES = """
             SELECT c.oid, format('%I.%I', nspname, relname), relname, nspname || '_' || relname,
@@ -105,12 +105,18 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                 found.size() == 1,
                 table,
                 "the database has " + (found.isEmpty() ? "no such table" : "several of that name"));
+        // A comparison keeps each value twice in one relation, beside the key and two columns of its own.
+        int mostColumns = (MOST_COLUMNS_OF_A_RELATION - table.key().size() - 2) / 2;
+        require(
+                table.columns().size() <= mostColumns,
+                table,
+                "at most " + mostColumns + " of its columns can be shared; leave the others out of schema.sql");
         long oid = Long.parseLong(found.getFirst().get(0));
         for (String obstacle : session.texts(OBSTACLES, oid)) {
             require(false, table, obstacle);
         }
         Map<Integer, SharedTable.Column> columns = new TreeMap<>();
-        
+
         session.read(
                 COLUMNS + " ORDER BY attnum",
                 row -> {
@@ -128,8 +134,9 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                                         row.getString(3),
                                         row.getString(4),
                                         isConstant ? null : row.getString(5),
-                                        row.getBoolean(6), row.getBoolean(7)));
-}
+                                        row.getBoolean(6),
+                                        row.getBoolean(7)));
+                    }
                 },
                 oid,
                 oid);
@@ -140,10 +147,17 @@ record TableFinder(Session session, Peer peer, List<Mapping> mappings, String sc
                     "PostgreSQL lacks its column " + table.columns().get(i).name());
         }
         List<SharedTable.Column> ofKey = Lists.transform(table.key(), List.copyOf(columns.values())::get);
-        for (List<String> lack : session.rows(WITHOUT_THE_KEY, oid, ofKey.stream().map(SharedTable.Column::bareName).toArray(String[]::new))) {
-            require(false, table, lack.getLast().isEmpty()
-                    ? "it has another primary key in PostgreSQL"
-                    : "the log would not tell its key; run ALTER TABLE %s REPLICA IDENTITY USING INDEX %s".formatted(lack.getFirst(), lack.getLast()));
+        for (List<String> lack : session.rows(
+                WITHOUT_THE_KEY,
+                oid,
+                ofKey.stream().map(SharedTable.Column::bareName).toArray(String[]::new))) {
+            require(
+                    false,
+                    table,
+                    lack.getLast().isEmpty()
+                            ? "it has another primary key in PostgreSQL"
+                            : "the log would not tell its key; run ALTER TABLE %s REPLICA IDENTITY USING INDEX %s"
+                                    .formatted(lack.getFirst(), lack.getLast()));
         }
         boolean isDrawn = ofKey.stream()
                 .anyMatch(column -> String.valueOf(column.generator()).contains("nextval("));

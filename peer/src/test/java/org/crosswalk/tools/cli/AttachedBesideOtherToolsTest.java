@@ -66,7 +66,8 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
         attach("north");
 
         assertThat(said("north")).contains("Attached");
-        assertThat(north("SELECT DISTINCT schemaname FROM pg_publication_tables WHERE pubname = 'reports'")).isEqualTo("public");
+        assertThat(north("SELECT DISTINCT schemaname FROM pg_publication_tables WHERE pubname = 'reports'"))
+                .isEqualTo("public");
     }
 
     @Test
@@ -76,9 +77,11 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
                 CREATE ROLE porter; GRANT SELECT ON guest TO porter""");
         attach("north");
 
-        assertThat(postgres.client("pg_dump", "-d", postgres.url("admin").replaceFirst("postgres$", "north"), "--role", "backup"))
+        assertThat(postgres.client(
+                        "pg_dump", "-d", postgres.url("admin").replaceFirst("postgres$", "north"), "--role", "backup"))
                 .contains("COPY crosswalk.state");
-        assertThat(north("SELECT has_schema_privilege('porter', 'crosswalk', 'USAGE')")).isEqualTo("f");
+        assertThat(north("SELECT has_schema_privilege('porter', 'crosswalk', 'USAGE')"))
+                .isEqualTo("f");
     }
 
     @Test
@@ -88,9 +91,32 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
 
         await("no transaction has written for several rounds", () -> {
             String before = north(nextTransaction);
-            return north("SELECT pg_sleep(3)").isEmpty() && north(nextTransaction).equals(before);
+            return north("SELECT pg_sleep(3)").isEmpty()
+                    && north(nextTransaction).equals(before);
         });
         north("INSERT INTO guest (number) VALUES ('S1')");
         awaitAtBoth(GUESTS, "S1|||");
+    }
+
+    @Test
+    void anEmptyPartitionWaitsForNoOpenTransactionButOneWithRowsIsCompared() throws Exception {
+        north("""
+                ALTER TABLE sitting RENAME TO plain; CREATE TABLE sitting (LIKE plain INCLUDING ALL) PARTITION BY LIST (id); DROP TABLE plain;
+                CREATE TABLE first PARTITION OF sitting FOR VALUES IN (1)""");
+        attach("north");
+        try (Connection job = postgres.connect("south");
+                Statement statement = job.createStatement()) {
+            statement.execute("BEGIN; SELECT pg_current_xact_id()");
+            north("CREATE TABLE second PARTITION OF sitting FOR VALUES IN (2)");
+            south("INSERT INTO sitting (id) VALUES (1)");
+            awaitAtBoth("SELECT id FROM sitting", "1");
+            north("INSERT INTO sitting (id) VALUES (2)");
+            awaitAtBoth("SELECT id FROM sitting ORDER BY 1", "1", "2");
+        }
+
+        north("""
+                CREATE TABLE third (LIKE sitting INCLUDING ALL); INSERT INTO third (id) VALUES (3); ALTER TABLE sitting ATTACH PARTITION third FOR VALUES IN (3);
+                CREATE TABLE fourth PARTITION OF sitting FOR VALUES IN (4)""");
+        awaitAtBoth("SELECT id FROM sitting ORDER BY 1", "1", "2", "3");
     }
 }

@@ -419,17 +419,21 @@ class AttachedKeysTest extends WithLikeCampuses {
         moveToAnotherPartition("term = 2, name = 'Ann'", "2,appeal");
 
         assertThat(detach().exitCode()).isZero();
-        assertThat(north("SELECT tgname FROM pg_trigger WHERE NOT tgisinternal")).isEmpty();
+        assertThat(north("SELECT tgname FROM pg_trigger WHERE NOT tgisinternal"))
+                .isEmpty();
     }
 
     @Test
     void soDoesOneInACommitThatIsTooLargeForTheLog() throws Exception {
-        moveToAnotherPartition("term = 2, name = 'Ann'; INSERT INTO sitting (id) SELECT generate_series(1, 99)", "2,appeal");
+        moveToAnotherPartition(
+                "term = 2, name = 'Ann'; INSERT INTO sitting (id) SELECT generate_series(1, 99)", "2,appeal");
     }
 
     @Test
     void aRowThatIsEnteredInAnotherPartitionAfterADeleteIsAnother() throws Exception {
-        moveToAnotherPartition("term = 3; UPDATE visit SET term = 4; DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')", "2,");
+        moveToAnotherPartition(
+                "term = 3; UPDATE visit SET term = 4; DELETE FROM visit; INSERT INTO visit VALUES ('S1', 2, 'Ann')",
+                "2,");
     }
 
     @Test

@@ -1,9 +1,9 @@
 package org.crosswalk.tools.cli;
 
-import static org.crosswalk.host.process.TestNetwork.await;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.host.process.TestNetwork.await;
 
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,8 @@ class AttachedOdditiesTest extends WithLikeCampuses {
 
     @Test
     void aUniqueRuleStandsInForAPrimaryKeyOnceTheLogTellsIt() throws Exception {
-        north("ALTER TABLE sitting DROP CONSTRAINT sitting_pkey, ADD UNIQUE (id); INSERT INTO sitting (id) VALUES (1), (2)");
+        north(
+                "ALTER TABLE sitting DROP CONSTRAINT sitting_pkey, ADD UNIQUE (id); INSERT INTO sitting (id) VALUES (1), (2)");
         String advice = "ALTER TABLE sitting REPLICA IDENTITY USING INDEX sitting_id_key";
         attach("north");
         awaitEnd(advice);
@@ -48,7 +49,13 @@ class AttachedOdditiesTest extends WithLikeCampuses {
         north("DELETE FROM sitting WHERE id = 1; UPDATE sitting SET id = 3");
 
         awaitAtBoth("SELECT id, seats FROM sitting", "3|5");
-        registry.ok("init", "west", "--postgres", postgres.url("admin").replaceFirst("postgres$", "north"), "--tables", "sitting");
+        registry.ok(
+                "init",
+                "west",
+                "--postgres",
+                postgres.url("admin").replaceFirst("postgres$", "north"),
+                "--tables",
+                "sitting");
         assertThat(registry.folder.resolve("peers/west/schema.sql")).content().contains("PRIMARY KEY (id)");
     }
 

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.util.regex.Pattern;
 import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.tools.postgres.Consent;
 import org.junit.jupiter.api.Test;
 
 /** One commit is one transaction, both ways, and one that is refused keeps no other back. */
@@ -271,5 +272,73 @@ class AttachedTransactionsTest extends WithLikeCampuses {
             assertThat(count).isIn(0, 10 * MOST_ROWS);
             return count > 0;
         });
+    }
+
+    @Test
+    void aCommitThatNeedsPartsIsNotSentUntilThatIsAllowed() throws Exception {
+        consents.clear();
+        attach("north");
+        north("INSERT INTO sitting (id) SELECT generate_series(1, %d)".formatted(MOST_ROWS));
+        awaitAtBoth("SELECT count(*) FROM sitting", String.valueOf(MOST_ROWS));
+
+        north("UPDATE sitting SET seats = 1; INSERT INTO sitting (id, seats) VALUES (0, 1)");
+        awaitEnd("run attach with --in-parts");
+        assertThat(registry.rows("north", "SELECT id FROM sitting WHERE seats = 1"))
+                .isEmpty();
+
+        stopAttach("north");
+        consents.add(Consent.IN_PARTS);
+        attach("north");
+        awaitAtBoth("SELECT sum(seats) FROM sitting", String.valueOf(MOST_ROWS + 1));
+    }
+
+    @Test
+    void itCanAlsoBeTakenBackAndRepeatedAsSmallerOnes() throws Exception {
+        consents.clear();
+        attach("north");
+        north("INSERT INTO sitting (id) SELECT generate_series(0, %d)".formatted(MOST_ROWS));
+        awaitEnd("run attach with --in-parts");
+
+        stopAttach("north");
+        north("DELETE FROM sitting");
+        attach("north");
+        north("INSERT INTO sitting (id) VALUES (0); COMMIT; INSERT INTO sitting (id) SELECT generate_series(1, %d)"
+                .formatted(MOST_ROWS));
+
+        awaitAtBoth("SELECT count(*) FROM sitting", String.valueOf(MOST_ROWS + 1));
+    }
+
+    @Test
+    void aReloadWithOneBadValueIsHeldWhole() throws Exception {
+        north("INSERT INTO guest (number, weight) VALUES ('S1', 1), ('S2', 1)");
+        attach("north");
+
+        north("TRUNCATE guest CASCADE; INSERT INTO guest (number, weight) VALUES ('S1', 2), ('S2', 'NaN')");
+
+        awaitHeld(1);
+        north("INSERT INTO sitting (id) VALUES (1)");
+        awaitAtBoth("SELECT id FROM sitting", "1");
+        assertThat(registry.rows("south", "SELECT weight FROM guest")).containsExactly("1", "1");
+        north("UPDATE guest SET weight = 2");
+        awaitAtBoth("SELECT weight FROM guest", "2", "2");
+    }
+
+    @Test
+    void aLaterEditThatLosesToWhatAComparisonFindsIsNamed() throws Exception {
+        sql("south", "INSERT INTO sitting (id, seats) VALUES (1, 5)");
+        attach("south");
+        registry.ok("wait");
+        stopAttach("south");
+        sql(
+                "south",
+                "SELECT pg_drop_replication_slot(slot) FROM crosswalk.state; COMMIT; UPDATE sitting SET seats = 6");
+        String later = registry.commit("north", "UPDATE sitting SET seats = 9");
+
+        attach("south");
+        registry.ok("wait");
+
+        var outcome = registry.run("arrived", later);
+        assertThat(outcome.exitCode()).isOne();
+        assertThat(outcome.out() + outcome.err()).contains("sitting", "lost");
     }
 }

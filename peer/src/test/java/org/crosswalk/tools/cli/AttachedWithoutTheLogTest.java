@@ -2,16 +2,19 @@ package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.crosswalk.tools.postgres.Consent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has written a remark on north's Ann. Then no log tells what north's database does with her number. */
 class AttachedWithoutTheLogTest extends WithLikeCampuses {
     private static final String LOSE_THE_LOG = "SELECT pg_drop_replication_slot(slot) FROM crosswalk.state; COMMIT;";
 
+    private static final String MOVED_VALUES = "has values of (S1) under (S7)";
+
     private String table = "guest";
+    private String editAtSouth = "UPDATE # SET by_south = 'remark' WHERE number = 'S1'";
 
     @ParameterizedTest
     @ValueSource(strings = {"guest", "student"})
@@ -32,6 +35,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     private void assertThatTheNumberCanStillBePassedOn() throws Exception {
         String renumber = "UPDATE # SET number = '%s' WHERE name = '%s';";
         takeBackAndRepeat(
+                MOVED_VALUES,
                 renumber.formatted("spare", "Bob") + renumber.formatted("S1", "Ann"),
                 renumber.formatted("S7", "Ann") + renumber.formatted("S1", "Bob"));
         awaitAtBoth(people(), "S1|Bob|", "S7|Ann|remark");
@@ -42,40 +46,99 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         attachAfter(LOSE_THE_LOG + "UPDATE # SET name = 'Bob'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
 
         String rename = "UPDATE # SET name = '%s' WHERE number = 'S1'";
-        takeBackAndRepeat(rename.formatted("Ann"), rename.formatted("Bob"));
+        takeBackAndRepeat(MOVED_VALUES, rename.formatted("Ann"), rename.formatted("Bob"));
         awaitAtBoth(people(), "S1|Bob|remark", "S7|Ann|");
     }
 
     @Test
     void aPlainCorrectionStopsNothing() throws Exception {
-        attachAfter(LOSE_THE_LOG + "UPDATE # SET name = 'Anne'; INSERT INTO # (number, name) VALUES ('S7', 'Bob')");
+        north("INSERT INTO guest (number, name) VALUES ('S2', 'Bo')");
+        attachAfter(LOSE_THE_LOG + """
+                UPDATE # SET name = 'Bob' WHERE number = 'S2'; UPDATE # SET by_north = 'late' WHERE number = 'S1';
+                INSERT INTO # (number, name) VALUES ('S7', 'Cy')""");
 
-        awaitAtBoth(people(), "S1|Anne|remark", "S7|Bob|");
+        awaitAtBoth(people(), "S1|Ann|remark", "S2|Bob|", "S7|Cy|");
     }
 
     @Test
     void norDoValuesThatSeveralRowsHad() throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('S2', 'Ann')");
         attachAfter(LOSE_THE_LOG
-                + "UPDATE # SET name = 'Bob' WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
+                + "UPDATE # SET name = 'Bob' WHERE number = 'S2'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
 
-        awaitAtBoth(people(), "S1|Bob|remark", "S2|Ann|", "S7|Ann|");
+        awaitAtBoth(people(), "S1|Ann|remark", "S2|Bob|", "S7|Ann|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"guest", "student"})
+    void aDeletedRowsEditsDoNotPassToItsSuccessor(String name) throws Exception {
+        table = name;
+        String replace = "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')";
+        attachAfter(LOSE_THE_LOG + replace);
+
+        takeBackAndRepeat("has none of the texts", "UPDATE # SET name = 'Ann'", replace);
+        awaitAtBoth(people(), "S1|Bob|");
     }
 
     @Test
-    @ExpectedToFail("it leaves the same table as a corrected name does")
-    void aDeletedRowsEditsDoNotPassToItsSuccessor() throws Exception {
+    void norDoesAChildThatIsOnItsWay() throws Exception {
+        editAtSouth = "INSERT INTO visit (guest, term) VALUES ('S1', 1)";
         attachAfter(LOSE_THE_LOG + "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')");
 
-        assertThat(registry.rows("south", people())).doesNotContain("S1,Bob,remark");
+        awaitEnd("has none of the texts");
+        assertThat(registry.rows("south", "SELECT g.name FROM guest g JOIN visit ON guest = number"))
+                .containsExactly("Ann");
     }
 
     @Test
-    @ExpectedToFail("it leaves the same table as a delete and an insert do")
-    void othersEditsFollowANewNumber() throws Exception {
-        attachAfter(LOSE_THE_LOG + "UPDATE # SET number = 'S7'");
+    void theAdministratorMaySayThatItWasACorrection() throws Exception {
+        attachAfter(LOSE_THE_LOG + "UPDATE # SET name = 'Anne'");
+        awaitEnd("--pair-by-names");
 
-        assertThat(registry.rows("south", "SELECT name, by_south FROM guest")).containsExactly("Ann,remark");
+        stopAttach("north");
+        consents.add(Consent.PAIR_BY_NAMES);
+        attach("north");
+
+        awaitAtBoth(people(), "S1|Anne|remark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOSE_THE_LOG + "UPDATE # SET number = 'S7'",
+                LOSE_THE_LOG + "UPDATE # SET number = 'S7', by_north = 'late'",
+                "TRUNCATE # CASCADE; INSERT INTO # (number, name) VALUES ('S7', 'Ann')",
+                "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S7', 'Ann'); INSERT INTO sitting (id) SELECT generate_series(1, 99)"
+            })
+    void othersEditsFollowANewNumber(String statements) throws Exception {
+        attachAfter(statements);
+
+        takeBackAndRepeat(MOVED_VALUES, "UPDATE # SET number = 'S1'", "UPDATE # SET number = 'S7'");
+        awaitAtBoth(people(), "S7|Ann|remark");
+    }
+
+    @Test
+    void anEditOfAnotherRowAtTheOwnPeerIsNoSignOfARestore() throws Exception {
+        north("INSERT INTO guest (number, name) VALUES ('S1', 'Ann'), ('S2', 'Bo')");
+        attach("north");
+        stopAttach("north");
+        registry.commit("north", "UPDATE guest SET by_north = 'in the console' WHERE number = 'S2'");
+        north(LOSE_THE_LOG + "UPDATE guest SET number = 'S7' WHERE number = 'S1'");
+        attach("north");
+
+        awaitEnd(MOVED_VALUES);
+    }
+
+    @Test
+    void theyAlsoFollowOneThatOnlyItsIdTellsOf() throws Exception {
+        table = "student";
+        attachAfter(LOSE_THE_LOG + "UPDATE # SET number = 'S7', name = 'Anne'");
+
+        takeBackAndRepeat(
+                "has the id of (S1) under (S7)",
+                "UPDATE # SET number = 'S1', name = 'Ann'",
+                "UPDATE # SET number = 'S7', name = 'Anne'");
+        awaitAtBoth(people(), "S7|Anne|remark");
     }
 
     /** A # in the statements stands for the table. */
@@ -84,14 +147,14 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         attach("north");
         registry.ok("wait");
         stopAttach("north");
-        south("UPDATE " + table + " SET by_south = 'remark' WHERE number = 'S1'");
+        south(editAtSouth.replace("#", table));
         run(statements);
         attach("north");
         registry.ok("wait");
     }
 
-    private void takeBackAndRepeat(String back, String again) throws Exception {
-        awaitEnd("has the values of (S1) under (S7)");
+    private void takeBackAndRepeat(String doubt, String back, String again) throws Exception {
+        awaitEnd(doubt);
         assertThat(registry.rows("south", people())).containsExactly("S1,Ann,remark");
         stopAttach("north");
         run(back);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -116,7 +117,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
                 + registry.run("held", campus).out();
     }
 
-    /** No comparison can tell a new number from a new person, so a burst has either those or comparisons. */
+    /** A comparison stops at a new number, so a burst has either those or comparisons. */
     private void burst() throws Exception {
         boolean compares = random.nextInt(3) == 0;
         for (int act = 0; act < ACTS_A_BURST; act++) {
@@ -207,8 +208,9 @@ class RandomAdministrationTest extends WithLikeCampuses {
     }
 
     private void administer(String campus) throws Exception {
-        switch (random.nextInt(hasBackup ? 4 : 5)) {
+        switch (random.nextInt(hasBackup ? 4 : 6)) {
             case 4 -> backUpNorth();
+            case 5 -> renumberWithoutTheLog(campus);
             case 0 -> run(campus, """
                     BEGIN; LOCK student, exam;
                     CREATE TEMPORARY TABLE s AS SELECT *, coalesce(lead(id) OVER (ORDER BY id), min(id) OVER ()) AS next FROM student;
@@ -216,14 +218,46 @@ class RandomAdministrationTest extends WithLikeCampuses {
                     UPDATE e SET student = next FROM s WHERE s.id = student; UPDATE s SET id = next; ALTER TABLE s DROP next;
                     TRUNCATE student, exam; INSERT INTO student TABLE s; INSERT INTO exam TABLE e; COMMIT""");
             case 1 -> run(campus, "VACUUM FULL " + any(TABLES));
-            case 2 -> {
-                stop(campus);
-                run(
-                        campus,
-                        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
-            }
+            case 2 -> loseTheLog(campus);
             default -> run(campus, "ALTER TABLE %s ADD extra%d text".formatted(any(TABLES), ++count));
         }
+    }
+
+    private void loseTheLog(String campus) throws Exception {
+        stop(campus);
+        run(
+                campus,
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
+    }
+
+    /** Attach has to stop at that, and to go on once it is taken back. */
+    private void renumberWithoutTheLog(String campus) throws Exception {
+        List<Person> own =
+                people.stream().filter(one -> one.home.equals(campus)).toList();
+        if (own.isEmpty()) {
+            return;
+        }
+        Person one = any(own);
+        Person other = any(
+                own.stream().filter(peer -> peer.isStudent() == one.isStudent()).toList());
+        Supplier<String> swap = () -> {
+            String first = one.number;
+            String second = other.number;
+            return one.renumber("aside") + other.renumber(first) + one.renumber(second);
+        };
+        String number = one.number;
+        stop(campus);
+        start(campus);
+        await("attach has started", () -> said(campus).contains("Attached") || !isAttached(campus));
+        loseTheLog(campus);
+        write(campus, false);
+        run(campus, one.equals(other) ? one.renumber("new") : swap.get());
+        start(campus);
+        await("attach has decided", () -> said(campus).contains("Attached") || !isAttached(campus));
+        assertThat(said(campus)).contains("No log says which row is which");
+        stop(campus);
+        run(campus, one.equals(other) ? one.renumber(number) : swap.get());
+        startAttach(campus);
     }
 
     private void backUpNorth() throws Exception {

@@ -10,9 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.crosswalk.tools.postgres.Attachment;
+import org.crosswalk.tools.postgres.Consent;
 import org.crosswalk.tools.postgres.Database;
 import org.crosswalk.tools.sheet.Progress;
 import org.junit.jupiter.api.AfterAll;
@@ -29,6 +32,10 @@ abstract class WithTwoDatabases extends WithRegistry {
     static final int MOST_ROWS = 50;
 
     static Postgres postgres;
+
+    /** For the next start. With so few rows in a transaction, many tests' commits need parts. */
+    final Set<Consent> consents = EnumSet.of(Consent.IN_PARTS);
+
     private final Map<String, Thread> attachments = new HashMap<>();
     private final Map<String, StringWriter> outputs = new HashMap<>();
 
@@ -90,7 +97,8 @@ abstract class WithTwoDatabases extends WithRegistry {
                 registry.folder,
                 peer,
                 new Progress(new PrintWriter(output)),
-                MOST_ROWS);
+                MOST_ROWS,
+                Set.copyOf(consents));
         Thread thread = Thread.ofPlatform().start(() -> {
             try {
                 attachment.run();

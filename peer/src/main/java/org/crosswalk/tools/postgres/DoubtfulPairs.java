@@ -1,0 +1,234 @@
+package org.crosswalk.tools.postgres;
+
+import static org.crosswalk.tools.postgres.Pairing.each;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Type;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a comparison in which the rows of a table speak against their names. A corrected name leaves the same table as a delete and an
+ * insert do, and a wrong guess would take other campuses' edits from a person, or put them on another.
+ */
+final class DoubtfulPairs {
+    /** The pairs that no log has made, in which a row may also lack its partner. The sign is some of their other values. */
+    private static final String PAIRS = """
+            WITH p AS MATERIALIZED (SELECT %1$s, v%2$d IS NOT NULL AS has_old, t%2$d IS NOT NULL AS has_new,
+              ROW(%1$s)::text AS old_key, ROW(%3$s)::text AS new_key, ROW(%4$s)::text AS old_name, ROW(%5$s)::text AS new_name,
+              ROW(%6$s)::text AS old_sign, ROW(%7$s)::text AS new_sign, array_to_string(ARRAY[%8$s]::text[], '') <> '' AS had_text
+              FROM %9$s p WHERE NOT by_trail)
+            """;
+
+    /** Values stand for a person only if no other row had just those, and a text is among them. */
+    private static final String VALUES_UNDER_ANOTHER_NAME = """
+            SELECT a.*, format('has values of %%s under %%s', a.old_name, b.name) AS doubt FROM p a
+              JOIN (SELECT new_sign, min(new_name) AS name FROM p WHERE has_new GROUP BY 1 HAVING count(*) = 1) b ON b.new_sign = a.old_sign
+            WHERE a.had_text AND a.old_name <> b.name AND NOT (a.has_new AND a.new_sign = a.old_sign)
+              AND NOT EXISTS (SELECT FROM (SELECT ROW(%s)::text AS sign FROM %s GROUP BY 1 HAVING count(*) > 1) r WHERE sign = a.old_sign)
+            ORDER BY a.old_name""";
+
+    private static final String ID_UNDER_A_NEW_NAME = """
+            SELECT a.*, format('has the id of %s under %s', a.old_name, b.new_name) AS doubt FROM p a JOIN p b ON b.new_key = a.old_key
+            WHERE a.has_old AND NOT b.has_old AND a.old_name <> b.new_name
+              AND NOT (a.has_new AND a.new_sign = a.old_sign) ORDER BY a.old_name""";
+
+    private static final String NO_TEXT_LEFT = """
+            SELECT %s, %s FROM %s p WHERE NOT by_trail AND t%d IS NOT NULL
+              AND NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%s], ARRAY[%s]) u (old, new) WHERE old <> '')""";
+
+    private final Outbox outbox;
+    private final Session session;
+    private final PeerRows peer;
+    private final SharedTable shared;
+    private final String pairs;
+    private final List<Integer> name;
+
+    /** The columns that are neither key, name nor reference. */
+    private final List<Integer> rest;
+
+    /** Those of them that have texts. None if the name has a reference, since the values of an exam tell nothing of whose it is. */
+    private final List<Integer> texts;
+
+    /** Its rows have ids beside their names, and nothing is known to have given those anew. */
+    private final boolean keepsItsIds;
+
+    /** False if only ALTER COLUMN has changed its keys, and the log has no delete. */
+    private final boolean mayHaveLostRows;
+
+    private @Nullable SetMultimap<RowKey, String> ownTransactions;
+    private @Nullable String firstDoubt;
+    private final Set<RowKey> doubted = new HashSet<>();
+
+    /** @param pairs see {@link Pairing#pairs} */
+    DoubtfulPairs(Outbox outbox, PeerRows peer, KeyTrail trail, SharedTable shared, String pairs) {
+        this.outbox = outbox;
+        this.peer = peer;
+        this.shared = shared;
+        this.pairs = pairs;
+        session = outbox.session();
+        Naming naming = shared.naming();
+        name = naming.isNamedByKey() || naming.names().isEmpty()
+                ? shared.key()
+                : naming.names().getFirst();
+        List<Integer> references = shared.table().foreignKeys().stream()
+                .flatMap(key -> key.columns().stream())
+                .toList();
+        rest = shared.all().stream()
+                .filter(i -> !shared.key().contains(i) && !name.contains(i) && !references.contains(i))
+                .toList();
+        texts = rest.stream()
+                .filter(i -> Collections.disjoint(name, references)
+                        && shared.table().columns().get(i).type().kind() == Type.Kind.TEXT)
+                .toList();
+        KeyTrail.Certainty certainty = trail.certainty(shared.table().name());
+        keepsItsIds = naming.isDrawn()
+                && !naming.names().isEmpty()
+                && !trail.wasTruncated(shared)
+                && certainty == KeyTrail.Certainty.NONE;
+        mayHaveLostRows = certainty == KeyTrail.Certainty.NONE || certainty.followsKeys();
+    }
+
+    void requireNone() throws SQLException, IOException {
+        for (int text : texts) {
+            findValuesUnderAnotherName(List.of(text));
+        }
+        if (!texts.isEmpty() && rest.size() > 1) {
+            findValuesUnderAnotherName(rest);
+        }
+        if (keepsItsIds) {
+            find(rest, ID_UNDER_A_NEW_NAME);
+        }
+        if (!texts.isEmpty() && mayHaveLostRows) {
+            findStrangers();
+        }
+        if (firstDoubt != null) {
+            throw new IllegalArgumentException("""
+                    %s %s; rows in doubt: %d. No log says which row is which, so nothing of this has been sent. \
+                    Put those rows back as %s has them, start attach, and then make the change again. \
+                    If no key or UNIQUE value has been corrected or given to another row, run attach once with --pair-by-names instead""".formatted(shared.name(), firstDoubt, doubted.size(), shared.base()));
+        }
+    }
+
+    private void findValuesUnderAnotherName(List<Integer> sign) throws SQLException, IOException {
+        find(sign, VALUES_UNDER_ANOTHER_NAME.formatted(shared.names(sign), shared.base()));
+    }
+
+    private void find(List<Integer> sign, String query) throws SQLException, IOException {
+        String all = PAIRS.formatted(
+                each(shared.key(), i -> "v" + i),
+                shared.key().getFirst(),
+                each(shared.key(), i -> "t" + i),
+                each(name, i -> "v" + i),
+                each(name, i -> "t" + i),
+                each(sign, i -> "v" + i),
+                each(sign, i -> "t" + i),
+                each(sign.stream().filter(texts::contains).toList(), i -> "v" + i + "::text"),
+                pairs);
+        try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
+            while (rows.next()) {
+                List<Value> key = new ArrayList<>();
+                for (int column : shared.key()) {
+                    key.add(shared.value(column, rows.getString(key.size() + 1)));
+                }
+                doubt(new RowKey(shared.table().name(), key), rows.getString("doubt"));
+            }
+        }
+    }
+
+    /**
+     * The rows that have kept their names and none of their texts. That is also how a correction of the only text looks. So it counts only
+     * beside a new id, or where the peer has something for the row that the database has not seen.
+     */
+    private void findStrangers() throws SQLException, IOException {
+        try (ResultSet rows = session.open(NO_TEXT_LEFT.formatted(
+                each(shared.all(), i -> "v" + i),
+                each(shared.all(), i -> "t" + i),
+                pairs,
+                shared.key().getFirst(),
+                each(texts, i -> "v" + i + "::text"),
+                each(texts, i -> "t" + i + "::text")))) {
+            for (boolean hasMore = rows.next(); hasMore; ) {
+                List<RowChange> some = new ArrayList<>();
+                for (; hasMore && some.size() < Session.ROWS_A_FETCH; hasMore = rows.next()) {
+                    some.add(new RowChange(
+                            shared,
+                            shared.row(rows, 0),
+                            shared.row(rows, shared.columns().size())));
+                }
+                Set<RowKey> unseen = withUnseenEdits(Lists.transform(some, RowChange::key));
+                for (RowChange pair : some) {
+                    if ((pair.isMove() && keepsItsIds) || unseen.contains(pair.key())) {
+                        List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
+                        doubt(
+                                pair.key(),
+                                "has none of the texts that " + shared.table().describe(name, itsName) + " had");
+                    }
+                }
+            }
+        }
+    }
+
+    /** Those for which the peer has other values or other children than the bases. */
+    private Set<RowKey> withUnseenEdits(List<RowKey> keys) throws SQLException, IOException {
+        Set<RowKey> found = new HashSet<>(unseen(shared, shared.key(), keys));
+        for (SharedTable child : outbox.installation().tables().values()) {
+            for (Table.ForeignKey reference : child.naming().references()) {
+                if (reference.parent().equals(shared.table().name())) {
+                    found.addAll(unseen(child, reference.columns(), keys));
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Those of these keys that stand in some columns of a row which the peer has otherwise than its base. */
+    private List<RowKey> unseen(SharedTable table, List<Integer> columns, List<RowKey> keys)
+            throws SQLException, IOException {
+        var ofThePeer = peer.find(table.table(), columns, Lists.transform(keys, RowKey::values));
+        var inBase = session.findInBases(outbox.installation(), ofThePeer.keySet());
+        return ofThePeer.values().stream()
+                .filter(row -> !(inBase.get(table.keyOf(row)) instanceof List<Value> known
+                        && table.all().stream()
+                                .allMatch(i -> Placeholders.mayShowAs(table, i, row.get(i), known.get(i)))))
+                .map(row -> new RowKey(shared.table().name(), SharedTable.pick(row, columns)))
+                .toList();
+    }
+
+    private void doubt(RowKey key, String words) throws SQLException, IOException {
+        if (!hasForgottenChanges(key) && doubted.add(key) && firstDoubt == null) {
+            firstDoubt = words;
+        }
+    }
+
+    /** Then the database is a restored one, and the peer's steps tell what has become of the row. */
+    private boolean hasForgottenChanges(RowKey key) throws SQLException, IOException {
+        if (ownTransactions == null) {
+            SetMultimap<RowKey, String> found = HashMultimap.create();
+            peer.historySince(shared, LaterRows.lastSeen(session), past -> {
+                if (peer.isOwn(past.transaction()) && past.change().before() != null) {
+                    found.put(past.change().key(), past.transaction());
+                }
+            });
+            ownTransactions = found;
+        }
+        for (String transaction : ownTransactions.get(key)) {
+            if (!outbox.knows(transaction)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
