@@ -91,7 +91,7 @@ public final class Editions {
                     .reduce(clock, Math::max);
         }
         Network next = NetworkReader.read(edits.sources())
-                .after(network, Tau.stamp(clock, Tau.EDITIONS), kind == Kind.KEEP || kind == Kind.RETIRE_KEEP);
+                .after(network, Edition.newStampAfter(clock), kind == Kind.KEEP || kind == Kind.RETIRE_KEEP);
         network = next;
         kindAt.put(next.since(), kind);
         cluster.extend(next);

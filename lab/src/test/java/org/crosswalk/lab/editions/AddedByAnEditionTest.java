@@ -8,7 +8,6 @@ import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new mapping brings, and what it must not send. */
 class AddedByAnEditionTest {
@@ -125,7 +124,6 @@ class AddedByAnEditionTest {
     }
 
     @Test
-    @ExpectedToFail("only the target could say that the new mapping has not run yet")
     void norIfTheTargetLosesItsDiskToo() {
         String westSouth = copy("west", "south");
         Story story = new Story(NORTH_SOUTH, westSouth);

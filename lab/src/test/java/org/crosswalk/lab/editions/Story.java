@@ -139,7 +139,7 @@ final class Story implements Observer {
 
     private Story apply(boolean keepsRows, String... mappings) {
         files.put("mappings/all.map", String.join("\n", mappings));
-        Tau stamp = Edition.stampAfter(Tau.clockAt(Editions.EPOCH_MS + cluster.nowMs() + stampsAheadMs));
+        Tau stamp = Edition.newStampAfter(Tau.clockAt(Editions.EPOCH_MS + cluster.nowMs() + stampsAheadMs));
         Map<String, String> staying =
                 Maps.filterKeys(files, file -> retired.stream().noneMatch(peer -> file.startsWith("peers/" + peer)));
         network = NetworkReader.read(staying).after(network, stamp, keepsRows);

@@ -11,6 +11,7 @@ import org.crosswalk.model.value.Tau;
  * @param firstDefinition its fingerprint. A peer that had missed a change before it was upgraded has another
  * @param ownEdition the last that concerns the sender, whether or not it concerns this link
  * @param yourEdition the latest that the addressee has ever named as that. An empty disk cannot know that its folder is outdated
+ * @param isRestored whether the sender runs on a backup. It then starts over, and its edition says nothing of its lost disk
  * @param serial with {@code run}, the state of the sender's disk. A hello answers messages, so an old copy must be known by it too
  * @param yourLife the addressee's life, as far as the sender knows
  * @param taken the last of that life's messages that the sender has taken
@@ -23,6 +24,7 @@ record Hello(
         Tau edition,
         Tau ownEdition,
         Tau yourEdition,
+        boolean isRestored,
         long life,
         long run,
         long serial,
@@ -46,6 +48,7 @@ record Hello(
                 .tau(edition)
                 .tau(ownEdition)
                 .tau(yourEdition)
+                .flag(isRestored)
                 .number(life)
                 .number(run)
                 .number(serial)
@@ -66,6 +69,7 @@ record Hello(
                 in.tau(),
                 in.tau(),
                 in.tau(),
+                in.flag(),
                 in.number(),
                 in.number(),
                 in.number(),

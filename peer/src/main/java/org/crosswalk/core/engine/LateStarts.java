@@ -9,8 +9,9 @@ import org.crosswalk.core.store.Decoder;
 import org.crosswalk.model.value.Tau;
 
 /**
- * From when this peer runs the editions that it took after their stamps. {@code apply} cannot ask an absent peer for its clock, and all that
- * a clock ahead has stamped would else count as later than a new mapping, and be sent. A start is logged, so that it outlasts the disk.
+ * From when this peer runs the editions that it has taken. That is later than an edition's stamp if the peer's clock was past that already:
+ * a new mapping would else send former values, and one whose rows are kept would take back what it had sent since. A start is logged, in an
+ * entry of its own, so that it outlasts the disk.
  */
 public final class LateStarts {
     private LateStarts() {}
@@ -25,7 +26,7 @@ public final class LateStarts {
         return starts;
     }
 
-    /** Takes a change that {@link Change#isLateStart}. If an old copy of the disk has logged another, the later counts. */
+    /** Takes a change that {@link Change#isLateStart}. Of two for one edition, the later counts. */
     public static void note(Batch batch, Change start) {
         batch.put(Space.LATE_START.key().tau(start.txn).tau(start.tau), Batch.NOTHING);
     }

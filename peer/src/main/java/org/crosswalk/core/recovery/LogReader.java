@@ -42,6 +42,14 @@ final class LogReader {
         }
     }
 
+    static boolean hasOnlyStarts(Tau stamp, byte[] entry) {
+        Decoder in = new Decoder(entry);
+        in.tau();
+        List<Change> starts = new ArrayList<>();
+        forEachLateStart(stamp, entry, starts::add);
+        return !starts.isEmpty() && starts.size() == in.count();
+    }
+
     boolean isDone() {
         return isDone;
     }

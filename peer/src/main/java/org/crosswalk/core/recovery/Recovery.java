@@ -306,9 +306,7 @@ public final class Recovery {
         });
         lostSources = SetAside.logThoseOfRetired(layers, clock);
         OvertakenUpdates.repeat(layers, clock);
-        if (!legacy.isWholeStore()) {
-            MissedEditions.logLateStart(layers, clock);
-        }
+        MissedEditions.logStarts(layers, clock, legacy.isWholeStore());
         layers.batch()
                 .forEach(
                         Space.LOG.key(),

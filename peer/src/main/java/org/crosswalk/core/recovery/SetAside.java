@@ -1,5 +1,6 @@
 package org.crosswalk.core.recovery;
 
+import org.crosswalk.core.storage.Meta;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class SetAside {
                     }
                     return stamp.isOfRestoredPeer();
                 });
+        forgetUnsafeStarts(batch);
         batch.commit();
         long pages = 0;
         for (Rel rel : plan.rels) {
@@ -59,6 +61,31 @@ public final class SetAside {
                 replay.rows.trim();
             }
         }
+    }
+
+    /** Only the lost disk's word counts on when an edition began. If such an entry is one of that disk's, its keeper gives it back. */
+    private static void forgetUnsafeStarts(Batch batch) {
+        List<Tau> stamps = new ArrayList<>();
+        batch.scan(Space.LOG.key(), Space.LOG.key().tau(new Meta(batch).lastSafe.next()), (key, entry) -> {
+            Tau stamp = Decoder.ofKey(key).tau();
+            if (LogReader.hasOnlyStarts(stamp, entry)) {
+                stamps.add(stamp);
+            }
+            return true;
+        });
+        for (Tau stamp : stamps) {
+            batch.delete(Space.LOG.key().tau(stamp));
+            batch.put(startKey(), new Encoder().tau(stamp));
+        }
+    }
+
+    /** When the old copy last took an edition for which it logged a start, or never. */
+    static Tau lastForgottenStart(Batch batch) {
+        return batch.get(startKey()) instanceof byte[] record ? new Decoder(record).tau() : Tau.NEVER;
+    }
+
+    private static Encoder startKey() {
+        return Space.SET_ASIDE.key().number(1);
     }
 
     private static Encoder ownKey() {

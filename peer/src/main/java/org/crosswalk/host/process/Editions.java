@@ -132,7 +132,7 @@ record Editions(Sources last, List<Step> steps) {
 
     /** With one more edition, whose clock is after this one and after the last edition's. */
     Editions then(Sources next, long clock, boolean keepsRows) {
-        Tau stamp = Edition.stampAfter(Math.max(clock, clock()));
+        Tau stamp = Edition.newStampAfter(Math.max(clock, clock()));
         List<Step> more = new ArrayList<>(steps);
         more.add(Step.between(last, next, stamp.clock(), keepsRows));
         return new Editions(next, more);

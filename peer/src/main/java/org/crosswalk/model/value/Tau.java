@@ -88,14 +88,18 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
         return clock < FIRST_NEW_CLOCK;
     }
 
-    /** These clocks are kept for the waves of recoveries, as they were in earlier releases. */
+    /** A peer keeps the last microsecond of each millisecond for the waves of its recoveries. */
     public boolean isRepair() {
+        return endsAMillisecond() && !isEdition();
+    }
+
+    public boolean endsAMillisecond() {
         return clock % REPAIR_EVERY == REPAIR_EVERY - 1;
     }
 
     /** The second half of each millisecond is kept for a restored peer that has yet to meet a neighbour. */
     public boolean isOfRestoredPeer() {
-        return clock % REPAIR_EVERY >= REPAIR_EVERY / 2 && !isRepair() && !isOld();
+        return clock % REPAIR_EVERY >= REPAIR_EVERY / 2 && !endsAMillisecond() && !isOld();
     }
 
     public boolean isEdition() {
