@@ -296,7 +296,7 @@ final class OwnEvents {
         Cell exists = cell(
                 former != null && !former.identity().equals(Rel.entryOfBirth(birth))
                         ? former.identity()
-                        : entersNewcomers ? Claim.NEWCOMER : new Value.Bool(true),
+                        : entersNewcomers ? Claim.NEWCOMER : Claim.ENTERED,
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),

@@ -66,7 +66,9 @@ public record Claim(
     public static final int STILL_SEEN = 2048;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
-    public static final Value NEWCOMER = new Value.Bool(false);
+    public static final Value NEWCOMER = new Value.Text("n");
+    /** That of the support of any other insert. Format 14 and earlier wrote false and true for these two. */
+    public static final Value ENTERED = new Value.Text("");
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
@@ -100,6 +102,15 @@ public record Claim(
     /** Whether its insert has only given another peer's row a new key. */
     public boolean isTakenOver() {
         return !identity().equals(Rel.entryOfBirth(birth));
+    }
+
+    boolean isNewcomer() {
+        return support().value().equals(NEWCOMER) || support().value().equals(new Value.Bool(false));
+    }
+
+    /** Whether it goes back to an insert of format 15 or later. An earlier one must keep the id that it had then, since logged edits name it by that. */
+    boolean isEnteredSinceFormat15() {
+        return support().value() instanceof Value.Text;
     }
 
     /** The transaction that entered the row. */
