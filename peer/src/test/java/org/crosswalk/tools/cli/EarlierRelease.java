@@ -18,7 +18,8 @@ enum EarlierRelease {
     FORMAT_10("9e88edc5"),
     FORMAT_11("5f680421"),
     FORMAT_12("add9c172"),
-    FORMAT_13("57ca0f9c");
+    FORMAT_13("57ca0f9c"),
+    FORMAT_14("ddbad5c7");
 
     private final String commit;
 
@@ -49,6 +50,11 @@ enum EarlierRelease {
     /** What {@code make-wrong.sh} has entered, for format 11 alone. */
     Site unpackWrong(Path folder) throws IOException {
         return unpack(commit + "-wrong.zip", folder);
+    }
+
+    /** What {@code make-ids.sh} has entered, from format 14 on. */
+    Site unpackIds(Path folder) throws IOException {
+        return unpack(commit + "-ids.zip", folder);
     }
 
     /** Gives the peers free ports. */

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(
         value = EarlierRelease.class,
-        names = {"FORMAT_4", "FORMAT_6", "FORMAT_9", "FORMAT_10", "FORMAT_11", "FORMAT_12", "FORMAT_13"})
+        names = {"FORMAT_4", "FORMAT_6", "FORMAT_9", "FORMAT_10", "FORMAT_11", "FORMAT_12", "FORMAT_13", "FORMAT_14"})
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
 
@@ -168,7 +168,7 @@ class UpgradeTest {
                                         "south.exam,removed",
                                         "south.exam,added",
                                         "west.result,added");
-                            case FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12, FORMAT_13 -> List.of();
+                            case FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12, FORMAT_13, FORMAT_14 -> List.of();
                         });
     }
 
