@@ -1,13 +1,12 @@
 package org.crosswalk.core.recovery;
 
-import org.crosswalk.core.store.Decoder;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.lineage.StampClock;
 import org.crosswalk.core.meaning.Plan;
@@ -15,6 +14,7 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.value.Tau;
 

@@ -1,6 +1,5 @@
 package org.crosswalk.core.recovery;
 
-import org.crosswalk.core.storage.Meta;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
