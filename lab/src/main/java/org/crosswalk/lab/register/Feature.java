@@ -27,5 +27,7 @@ enum Feature {
     /** Mappings lead only one way, in a ring or with no way back. */
     ONE_WAY,
     /** Students and courses get new numbers and codes. */
-    NAMES
+    NAMES,
+    /** Deletes and NULLs that the origin does not accept. */
+    HIDING
 }

@@ -95,6 +95,7 @@ final class Term implements Observer {
             return;
         }
         cluster.hosts().forEach(host -> breaches.addAll(witness(host.name()).judge(view(host.read()), holds(host))));
+        cluster.hosts().forEach(this::judgeStatus);
     }
 
     private void open() {
@@ -189,6 +190,14 @@ final class Term implements Observer {
 
     private View view(Tables tables) {
         return new View(tables, registries.keys(tables.peer().name()));
+    }
+
+    /** No mapping on a cycle computes a key or invents a row, so none has a reason to withhold one. */
+    private void judgeStatus(Host host) {
+        host.engine()
+                .status()
+                .stopped()
+                .forEach(mapping -> breaches.add(new Breach("stopped", host.name() + " names " + mapping, 0)));
     }
 
     private static List<Hold> holds(Host host) {

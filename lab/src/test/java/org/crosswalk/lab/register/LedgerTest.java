@@ -22,7 +22,7 @@ class LedgerTest {
             """;
 
     @ParameterizedTest
-    @ValueSource(strings = {"OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY"})
+    @ValueSource(strings = {"OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY HIDING"})
     void peersShowWhatTheLedgerGives(String names) {
         Set<Feature> features =
                 Arrays.stream(names.split(" ")).map(Feature::valueOf).collect(Collectors.toSet());
