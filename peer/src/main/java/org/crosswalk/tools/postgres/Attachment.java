@@ -53,8 +53,8 @@ public record Attachment(
     /** Removes all that {@code attach} keeps in the database. The rows stay at both sides. */
     public void detach() throws IOException {
         RemoteTables remote = readFolder();
-        try (Session session = new Session(database)) {
-            Installation.remove(session, remote.peer());
+        try (Watchdog watchdog = new Watchdog(database); Session session = new Session(watchdog)) {
+Installation.remove(session, remote.peer());
         } catch (SQLException e) {
             throw new IOException(database + ": " + e.getMessage(), e);
         }
@@ -75,8 +75,7 @@ public record Attachment(
     private void connect(Reporter reporter) throws SQLException, IOException, InterruptedException {
         Network defined = NetworkReader.read(network);
         RemoteTables remote = remote(defined);
-        try (Session session = new Session(database);
-                Session marker = new Session(database)) {
+        try (Watchdog watchdog = new Watchdog(database); Session session = new Session(watchdog); Session marker = new Session(watchdog)) {
             Installation installation = Installation.open(
                     session,
                     remote.peer(),
@@ -89,10 +88,10 @@ public record Attachment(
                 progress.note(
                         "Set max_slot_wal_keep_size, or PostgreSQL's log grows without end while attach is stopped.");
             }
-            try (Slot slot = new Slot(database, installation, marker)) {
+            try (Slot slot = new Slot(watchdog, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
-                exchange(remote, outbox, new Capture(outbox, marker, slot, new PeerRows(remote), consents), reporter);
+                exchange(remote, watchdog, outbox, new Capture(outbox, marker, slot, new PeerRows(remote), consents), reporter);
             } catch (Shape.ChangedException _) {
                 progress.note("A shared table or one of its rules has changed.");
             } catch (Slot.GapException e) {
@@ -109,7 +108,7 @@ public record Attachment(
         }
     }
 
-    private void exchange(RemoteTables remote, Outbox outbox, Capture capture, Reporter reporter)
+    private void exchange(RemoteTables remote, Watchdog watchdog, Outbox outbox, Capture capture, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
         Session session = outbox.session();
         Installation installation = outbox.installation();
@@ -141,7 +140,7 @@ public record Attachment(
                 feed.requireUnbroken();
                 sender.send();
                 reporter.sentUntil(start);
-                if (arrivals.write(database, reporter)) {
+                if (arrivals.write(watchdog, reporter)) {
                     reporter.arrivedUntil(start);
                     if (!wasEqual) {
                         progress.note("Attached: " + database + " and "

@@ -29,9 +29,10 @@ final class Session implements AutoCloseable {
     private static final Pattern NUL = Pattern.compile("\\x00");
     private static final Pattern NOT_ASCII = Pattern.compile("[^\\x01-\\x7f]");
 
-    /** A value is spelt in one way, and no limit that is meant for applications ends a session. Some versions lack some of the limits. */
+    /** A value is spelt in one way, and no limit that is meant for applications ends a session. Some versions lack some of the limits. The server frees the locks of an attach whose machine has gone within a minute. */
     static final String SETTINGS = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
+            SET tcp_keepalives_idle = 20; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4;
             SELECT set_config(name, '0', false) FROM pg_settings
             WHERE name IN ('statement_timeout', 'lock_timeout',  'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout');
             """;
@@ -56,13 +57,10 @@ final class Session implements AutoCloseable {
     private final boolean isUnicode;
     private final String zone;
 
-    Session(Database database) throws SQLException {
-
-        // A comparison of large tables is silent for long.
-        connection = database.connectDirectly(Map.of(
-                "binaryTransfer", "false", "prepareThreshold", "0", "socketTimeout", "0", "tcpKeepAlive", "true"));
+    Session(Watchdog watchdog) throws SQLException {
+        connection = watchdog.connect(Map.of("binaryTransfer", "false", "prepareThreshold", "0"));
         try {
-            zone = ServerZone.of(database);
+            zone = ServerZone.of(watchdog.database());
         } catch (SQLException e) {
             connection.close();
             throw e;

@@ -85,7 +85,7 @@ final class Slot implements AutoCloseable {
     private record Relation(SharedTable shared, List<Integer> positions, boolean tellsKeys) {}
 
     private final Installation installation;
-    private final Database database;
+    private final Watchdog watchdog;
     private final Session marker;
     private final Map<Integer, Relation> relations = new HashMap<>();
     private final Stopwatch unread = Stopwatch.createStarted();
@@ -96,24 +96,21 @@ final class Slot implements AutoCloseable {
     private double weight;
 
     /** @param marker a session that it may commit */
-    Slot(Database database, Installation installation, Session marker) {
-        this.database = database;
+    Slot(Watchdog watchdog, Installation installation, Session marker) {
+this.watchdog = watchdog;
         this.installation = installation;
         this.marker = marker;
     }
 
     private Connection connect() throws SQLException {
-        connection = database.connectDirectly(Map.of(
+        connection = watchdog.connect(Map.of(
                 "replication",
                 "database",
                 "assumeMinServerVersion",
                 "14",
                 "preferQueryMode",
                 "simple",
-                "socketTimeout",
-                "0",
-                "tcpKeepAlive",
-                "true",
+                
                 "allowEncodingChanges",
                 "true"));
         try (Statement statement = connection.createStatement()) {

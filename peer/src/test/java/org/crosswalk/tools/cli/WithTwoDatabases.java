@@ -90,10 +90,14 @@ abstract class WithTwoDatabases extends WithRegistry {
     }
 
     void startAttach(String peer) {
+        startAttach(peer, postgres.port);
+    }
+
+    void startAttach(String peer, int port) {
         StringWriter output = new StringWriter();
         outputs.put(peer, output);
         Attachment attachment = new Attachment(
-                new Database(postgres.url("admin").replaceFirst("postgres$", peer), Map.of()),
+                new Database("postgresql://admin@127.0.0.1:" + port + "/" + peer, Map.of()),
                 registry.folder,
                 peer,
                 new Progress(new PrintWriter(output)),
