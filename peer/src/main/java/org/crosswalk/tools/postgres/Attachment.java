@@ -53,8 +53,9 @@ public record Attachment(
     /** Removes all that {@code attach} keeps in the database. The rows stay at both sides. */
     public void detach() throws IOException {
         RemoteTables remote = readFolder();
-        try (Watchdog watchdog = new Watchdog(database); Session session = new Session(watchdog)) {
-Installation.remove(session, remote.peer());
+        try (Watchdog watchdog = new Watchdog(database);
+                Session session = new Session(watchdog)) {
+            Installation.remove(session, remote.peer());
         } catch (SQLException e) {
             throw new IOException(database + ": " + e.getMessage(), e);
         }
@@ -75,7 +76,9 @@ Installation.remove(session, remote.peer());
     private void connect(Reporter reporter) throws SQLException, IOException, InterruptedException {
         Network defined = NetworkReader.read(network);
         RemoteTables remote = remote(defined);
-        try (Watchdog watchdog = new Watchdog(database); Session session = new Session(watchdog); Session marker = new Session(watchdog)) {
+        try (Watchdog watchdog = new Watchdog(database);
+                Session session = new Session(watchdog);
+                Session marker = new Session(watchdog)) {
             Installation installation = Installation.open(
                     session,
                     remote.peer(),
@@ -91,7 +94,12 @@ Installation.remove(session, remote.peer());
             try (Slot slot = new Slot(watchdog, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
-                exchange(remote, watchdog, outbox, new Capture(outbox, marker, slot, new PeerRows(remote), consents), reporter);
+                exchange(
+                        remote,
+                        watchdog,
+                        outbox,
+                        new Capture(outbox, marker, slot, new PeerRows(remote), consents),
+                        reporter);
             } catch (Shape.ChangedException _) {
                 progress.note("A shared table or one of its rules has changed.");
             } catch (Slot.GapException e) {

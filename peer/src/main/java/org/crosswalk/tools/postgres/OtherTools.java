@@ -28,7 +28,7 @@ record OtherTools(Session session) {
         }
     }
 
-    /** pg_dump fails at a table that it may not read. Ours have nothing that such a role cannot read already. Gives the roles. */
+    /** pg_dump fails at a table that it may not read. Ours have only what the campus's have, or have had. Gives the roles. */
     List<String> letReadersOfAllTablesIn() throws SQLException {
         List<String> roles = session.texts(READERS);
         if (!roles.isEmpty()) {

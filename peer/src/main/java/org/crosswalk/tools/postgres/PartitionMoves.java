@@ -15,7 +15,8 @@ final class PartitionMoves {
 
     /**
      * The condition writes the mark and is never true. So the trigger needs no function of ours, and a dump of the campus's own schemas can
-     * be restored. It names only columns that partition the table, since those cannot be altered or dropped anyway.
+     * be restored. It names only columns that partition the table, since those cannot be altered or dropped anyway. It is not
+     * made where some role may not write a mark, since all updates of that role would fail.
      */
     private static final String MISSING = """
             SELECT format('CREATE TRIGGER %I BEFORE UPDATE ON %s FOR EACH ROW WHEN (CASE WHEN %s THEN pg_logical_emit_message(true, %1$L, %1$L) IS NULL END)
@@ -23,7 +24,9 @@ final class PartitionMoves {
               name, root::regclass, string_agg(DISTINCT format('OLD.%1$I::text <> NEW.%1$I::text', attname), ' OR '))
             FROM CAST(? AS text) name, unnest(?::oid[]) root, pg_partition_tree(root) JOIN pg_partitioned_table ON partrelid = relid
               JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
-            WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = root AND tgname = name) GROUP BY name, root""";
+            WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = root AND tgname = name)
+              AND (SELECT bool_and(has_function_privilege('public', oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message')
+            GROUP BY name, root""";
 
     private static final String SPARE = """
             SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
@@ -38,13 +41,13 @@ final class PartitionMoves {
         this.writes = writes;
     }
 
-    /** The caller commits soon, since the applications cannot write a table whose trigger has changed until then. */
+    /** It commits each change by itself, since the applications cannot write that table until then. */
     static void haveMarkedOnlyIn(Session session, Collection<SharedTable> tables) throws SQLException {
         String[] oids =
                 tables.stream().map(shared -> String.valueOf(shared.oid())).toArray(String[]::new);
         for (String query : List.of(MISSING, SPARE)) {
             for (String statement : session.texts(query, TRIGGER, oids)) {
-                session.runBetweenOthersLocks(statement);
+                session.commitBetweenOthersLocks(statement);
             }
         }
     }

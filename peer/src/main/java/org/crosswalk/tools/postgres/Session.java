@@ -209,21 +209,19 @@ final class Session implements AutoCloseable {
         }
     }
 
-    /** For a statement that locks a table. The applications queue behind it while it waits, so it waits only for moments. */
-    void runBetweenOthersLocks(String sql) throws SQLException {
+    /** Commits a statement that locks a table. The applications queue behind it while it waits, so it waits only for moments. */
+    void commitBetweenOthersLocks(String sql) throws SQLException {
+        commit();
         while (true) {
             try {
-                if (attempt(() -> run("SET LOCAL lock_timeout = '100ms'; " + sql))
-                                .orElse(null)
-                        instanceof SQLException refusal) {
-                    throw refusal;
-                }
-                run("SET LOCAL lock_timeout = 0");
+                run("SET LOCAL lock_timeout = '100ms'; " + sql);
+                commit();
                 return;
             } catch (SQLException e) {
                 if (!isAboutALock(e)) {
                     throw e;
                 }
+                rollback();
                 run("SELECT pg_sleep(1)");
             }
         }

@@ -97,7 +97,7 @@ final class Slot implements AutoCloseable {
 
     /** @param marker a session that it may commit */
     Slot(Watchdog watchdog, Installation installation, Session marker) {
-this.watchdog = watchdog;
+        this.watchdog = watchdog;
         this.installation = installation;
         this.marker = marker;
     }
@@ -110,7 +110,6 @@ this.watchdog = watchdog;
                 "14",
                 "preferQueryMode",
                 "simple",
-                
                 "allowEncodingChanges",
                 "true"));
         try (Statement statement = connection.createStatement()) {

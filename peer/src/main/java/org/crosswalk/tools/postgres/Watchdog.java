@@ -1,8 +1,7 @@
 package org.crosswalk.tools.postgres;
 
-import com.google.common.collect.ImmutableMap;
-import org.postgresql.util.PSQLException;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
 
 /**
  * Gives up connections that have gone silent, as behind a firewall that has forgotten them. No time-out can do that, since a comparison is
@@ -52,7 +52,10 @@ final class Watchdog implements AutoCloseable {
 
     /** See {@link Database#connectDirectly}. */
     Connection connect(Map<String, String> driverOptions) throws SQLException {
-        Connection connection = database.connectDirectly(ImmutableMap.<String, String>builder().putAll(driverOptions).put("socketTimeout", String.valueOf(SILENCE.toSeconds())).buildOrThrow());
+        Connection connection = database.connectDirectly(ImmutableMap.<String, String>builder()
+                .putAll(driverOptions)
+                .put("socketTimeout", String.valueOf(SILENCE.toSeconds()))
+                .buildOrThrow());
         processes.keySet().removeIf(Watchdog::isClosed);
         processes.put(connection, connection.unwrap(PGConnection.class).getBackendPID());
         connection.setNetworkTimeout(Runnable::run, 0);
@@ -77,13 +80,15 @@ final class Watchdog implements AutoCloseable {
     }
 
     private boolean isInTheDriver() {
-        return Stream.of(worker.getStackTrace()).anyMatch(frame -> frame.getClassName().startsWith(PGConnection.class.getPackageName()));
+        return Stream.of(worker.getStackTrace())
+                .anyMatch(frame -> frame.getClassName().startsWith(PGConnection.class.getPackageName()));
     }
 
     private void giveUpUnlessAtWork() {
         Map<Connection, Integer> watched = Map.copyOf(processes);
         int[] pids = watched.values().stream().mapToInt(Integer::intValue).toArray();
-        try (Connection probe = database.connect(Map.of("connectTimeout", SECONDS_TO_ANSWER, "socketTimeout", SECONDS_TO_ANSWER))) {
+        try (Connection probe =
+                database.connect(Map.of("connectTimeout", SECONDS_TO_ANSWER, "socketTimeout", SECONDS_TO_ANSWER))) {
             if (hasRows(probe, AT_WORK, pids)) {
                 return;
             }

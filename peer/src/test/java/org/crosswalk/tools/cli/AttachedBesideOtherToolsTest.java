@@ -119,4 +119,38 @@ class AttachedBesideOtherToolsTest extends WithLikeCampuses {
                 CREATE TABLE fourth PARTITION OF sitting FOR VALUES IN (4)""");
         awaitAtBoth("SELECT id FROM sitting ORDER BY 1", "1", "2", "3");
     }
+
+    @Test
+    void noApplicationWaitsOrFailsForTheTriggersOfPartitionedTables() throws Exception {
+        north("""
+                DROP TABLE visit; ALTER TABLE guest RENAME TO plain_guest; ALTER TABLE sitting RENAME TO plain_sitting;
+                CREATE TABLE guest (LIKE plain_guest INCLUDING ALL) PARTITION BY HASH (number);
+                CREATE TABLE even PARTITION OF guest FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+                CREATE TABLE odd PARTITION OF guest FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+                CREATE TABLE sitting (LIKE plain_sitting INCLUDING ALL) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF sitting DEFAULT;
+                CREATE TABLE visit (guest text, term integer, name text, by_north text, by_south text, weight numeric, PRIMARY KEY (guest, term));
+                INSERT INTO guest (number, name) VALUES ('S1', 'Ann'); CREATE ROLE clerk; GRANT ALL ON guest, sitting TO clerk""");
+        try (Connection job = postgres.connect("north");
+                Statement statement = job.createStatement()) {
+            statement.execute("BEGIN; INSERT INTO sitting (id) VALUES (1)");
+            startAttach("north");
+            awaitRows(
+                    "north",
+                    "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%(1)'",
+                    "1");
+            north(
+                    "SET ROLE clerk; SET lock_timeout = '20s'; INSERT INTO sitting (id) VALUES (2); UPDATE guest SET by_north = 'note'");
+            statement.execute("COMMIT");
+        }
+        await("attach has started", () -> said("north").contains("Attached"));
+        registry.ok("wait");
+        stopAttach("north");
+        south("UPDATE guest SET by_south = 'appeal'");
+        for (int number = 2; number <= 6; number++) {
+            north("SET ROLE clerk; UPDATE guest SET number = 'S" + number + "'");
+        }
+        attach("north");
+
+        awaitAtBoth(GUESTS, "S6|Ann|note|appeal");
+    }
 }
