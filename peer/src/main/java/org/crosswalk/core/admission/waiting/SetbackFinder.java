@@ -84,7 +84,7 @@ final class SetbackFinder {
         return false;
     }
 
-    private static boolean isOfSameStatement(long source, Change change) {
+    static boolean isOfSameStatement(long source, Change change) {
         return (int) (source >> 32) == change.feed && (int) source == change.source;
     }
 

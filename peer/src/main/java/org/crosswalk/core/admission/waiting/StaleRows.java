@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.SpillMap;
@@ -26,6 +27,7 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
@@ -39,7 +41,7 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that have yet to hear of a stuck change, and that later waves must not rely on. There are three kinds.
+ * The rows that have yet to hear of a stuck change, and that later waves must not rely on. There are four kinds.
  *
  * <ul>
  *   <li>A row of another peer, whose mappings test the change. What later waves bring from there may be taken back. It is known by its table
@@ -47,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A row here whose end is stuck. If its key were entered again and deleted, it would show once more. It is known by its birth.
  *   <li>A row whose delete is stuck just before the origin that accepts it. Other peers still show it, and what they enter for it must not show
  *       with its key's next owner.
+ *   <li>A row here of which a support's end may be stuck. That support has left out the values that came by a shorter route, so the row must
+ *       not be left to it. It is known by its subject, or else by the tag of its key.
  * </ul>
  */
 final class StaleRows {
@@ -64,6 +68,7 @@ final class StaleRows {
     private record Address(Rel rel, List<Value> key) {}
 
     private static final int MOST_IN_HEAP = 1_024;
+    private static final int NO_TABLE = -1;
 
     private final Plan plan;
     private final Constants constants;
@@ -120,6 +125,14 @@ final class StaleRows {
         return rowHere(birth) | Long.MIN_VALUE;
     }
 
+    private static long losingSupport(int subject, int key) {
+        return row(NO_TABLE, subject != 0 ? subject : key);
+    }
+
+    private static boolean isLosingSupport(long row) {
+        return !isHere(row) && row >> Integer.SIZE == NO_TABLE;
+    }
+
     private static boolean isHere(long row) {
         return row % 2 == 0;
     }
@@ -149,6 +162,9 @@ final class StaleRows {
             if (has(notice, Effect.ENDS) || isUnaccepted(wave, notice)) {
                 rows.put(rowHere(notice.birth()), Absence.of(notice));
                 enders.set(wave.origin());
+            }
+            if (has(notice, Effect.ENDS) && notice.birth().isNone()) {
+                rows.put(losingSupport(notice.subject(), notice.key()), Absence.of(notice));
             }
             if (isUnaccepted(wave, notice)) {
                 rows.put(unaccepted(notice.birth()), Absence.of(notice));
@@ -186,6 +202,13 @@ final class StaleRows {
 
     /** Adds the rows of other peers that a change has come through, and the rows here whose key it takes. */
     void addPassed(Row target, Change change, Set<Long> passed) {
+        if (change.count > 0
+                && change.kind == State.END
+                && change.head != Plan.SCOUT
+                && mayLeaveItBare(target, change)) {
+            Value subject = constants.reach().subject(change.head, change.key, change.row);
+            passed.add(losingSupport(subject == null ? 0 : plan.tag(subject), NoticeWriter.tagOfKey(plan, change)));
+        }
         if (change.count < 0 || change.kind == State.END) {
             return;
         }
@@ -198,6 +221,21 @@ final class StaleRows {
         if (!byRow.isEmpty()) {
             addPassedElsewhere(change, passed);
         }
+    }
+
+    /** Whether a support ends, short of a delete, and another leaves out a column that it gives. */
+    private static boolean mayLeaveItBare(Row row, Change end) {
+        List<Statement> inputs = end.body.root().isSome()
+                ? List.of()
+                : row.stateAt(end.tau.previous()).inputs();
+        return inputs.stream()
+                .filter(input -> SetbackFinder.isOfSameStatement(input.source(), end))
+                .map(Statement::claim)
+                .anyMatch(ended -> inputs.stream()
+                        .map(Statement::claim)
+                        .anyMatch(other -> other.exists()
+                                && IntStream.range(0, ended.cells().length)
+                                        .anyMatch(column -> ended.cell(column) != null && other.cell(column) == null)));
     }
 
     private static boolean mayHaveHadOther(Row row, Tau birth) {
@@ -304,7 +342,9 @@ final class StaleRows {
                 if (!(byRow.get(row) instanceof NavigableMap<Tau, Absence> stuck)) {
                     continue;
                 }
-                if (isHere(row)) {
+                if (isLosingSupport(row)) {
+                    wave.stuckNeeds.addAll(stuck.headMap(wave.stamp).keySet());
+                } else if (isHere(row)) {
                     stuck.headMap(wave.stamp).keySet().stream()
                             .filter(ender -> ender.origin() == wave.stamp.origin())
                             .forEach(wave.stuckNeeds::add);
