@@ -82,6 +82,9 @@ final class Disturbance {
             if (visibility.isStrict(each.writer) || isFollower.test(each.writer)) {
                 offered.addAll(each.gathered);
             }
+            each.gathered.stream()
+                    .filter(item -> beginsWithAHeldValue(item, each.writer))
+                    .forEach(offered::add);
             each.gathered.stream().filter(item -> areMoved || item.isChanged()).forEach(gathered::add);
             each.gathered.removeIf(gathered::contains);
             if (areMoved) {
@@ -92,6 +95,16 @@ final class Disturbance {
         gathered.stream().filter(TrialRow::isOnlyGathered).forEach(item -> disturbFor(item, item.before));
         slots.forEach(standing::disturbReaders);
         offered.forEach(this::disturbThoseHeldFor);
+    }
+
+    /** A row that a writer is the first to give cannot show while one of its values is held. Yet it may be what that hold lacks. */
+    private boolean beginsWithAHeldValue(TrialRow item, Tau writer) {
+        return visibility.hasHolds()
+                && item.now() == null
+                && item.row().events.stream()
+                        .anyMatch(event -> event.counted
+                                && event.txn.equals(writer.txn())
+                                && event.body.needs(event.txn).any(visibility::isHeld));
     }
 
     /** A transaction that follows a hold, as all do under {@code strict_order}, is held untried. Yet its match may be what that hold lacks. */
