@@ -70,14 +70,18 @@ public final class FreshEngines {
 
     /** Each begins to run the edition when its original did. */
     private void redefine(Network next, Log log, SequentialRun run) {
+        boolean wasTakenWithAnEarlierOne = false;
         for (String name : next.peers().keySet()) {
             Plan plan = run.at(name).plan();
+            wasTakenWithAnEarlierOne |= Log.lateStarts(plan, log.entries()).headMap(next.since()).values().stream()
+                    .anyMatch(next.since()::isBefore);
             Batch batch = new Batch(bench.store(name));
             Tau start = Log.lateStarts(plan, log.entries()).getOrDefault(next.since(), next.since());
             LateStarts.note(batch, Change.lateStart(plan, next.since(), start));
             batch.commit();
         }
-        redefinition.apply(bench, next);
+        // The tables between those two editions are then none that the original has shown.
+        (wasTakenWithAnEarlierOne ? Redefinition.PLAIN : redefinition).apply(bench, next);
     }
 
     /** Which corrections had come home before their rows were dropped depends on arrival. So a twin takes its original's for its own. */
