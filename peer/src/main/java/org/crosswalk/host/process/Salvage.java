@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.engine.PeerEngine;
@@ -49,11 +50,18 @@ public final class Salvage {
      * What has been written.
      *
      * @param held the lines of {@link #HELD_FILE}, which is written only if there are any
+     * @param fills likewise of {@link #FILLS_FILE}
      * @param wasRecovering whether it had no tables, so that these come from its own log and what a backup had
      */
-    public record Outcome(SortedMap<String, Long> rows, int held, boolean wasRecovering, boolean hadNetworkKey) {}
+    public record Outcome(
+            SortedMap<String, Long> rows, int held, int fills, boolean wasRecovering, boolean hadNetworkKey) {}
 
     public static final String HELD_FILE = "held/edits.csv";
+
+    /** A recovery has lost the placeholders that are computed under the network's key. Without that key, their fills find no row. */
+    public static final String FILLS_FILE = "held/fills.csv";
+
+    private static final List<String> COLUMNS_OF_FILLS = List.of("transaction", "placeholder", "id");
 
     /** Writes each table as CSV into a new folder. */
     public static Outcome run(Applied applied, Network network, String name, Path data, Path to)
@@ -90,7 +98,12 @@ public final class Salvage {
                 rows = export(PeerClient.of(work, alone.peer(name)), alone.peer(name), to);
                 held = peer.read(engine -> HeldEdits.of(engine, name));
             }
-            return new Outcome(rows, exportHeld(lines(held, running, name, work), to), wasRecovering, hasKey);
+            List<List<Value>> edits = fromLog(running, name, work, held::lines);
+            List<List<Value>> fills =
+                    wasRecovering && !hasKey ? fromLog(running, name, work, Salvage::fills) : List.of();
+            list(HeldEdits.COLUMNS, edits, to.resolve(HELD_FILE));
+            list(COLUMNS_OF_FILLS, fills, to.resolve(FILLS_FILE));
+            return new Outcome(rows, edits.size(), fills.size(), wasRecovering, hasKey);
         } finally {
             PrivateFiles.deleteAll(work);
         }
@@ -127,13 +140,21 @@ public final class Salvage {
         }
     }
 
-    private static List<List<Value>> lines(HeldEdits held, Network network, String name, Path work) throws IOException {
+    private static List<List<Value>> fromLog(
+            Network network, String name, Path work, Function<EnteredValues, List<List<Value>>> lines)
+            throws IOException {
         Credentials credentials = Credentials.of(work, name);
         Plan plan = new Plan(network.stored(), name, credentials.networkKey(), credentials.peerKey());
         try (DataFolder copy = DataFolder.open(work.resolve("data"), name);
                 RocksStore store = copy.openStore()) {
-            return held.lines(new EnteredValues(plan, store));
+            return lines.apply(new EnteredValues(plan, store));
         }
+    }
+
+    private static List<List<Value>> fills(EnteredValues log) {
+        return log.fills().stream()
+                .map(fill -> List.of(new Value.Text(log.plan().name(fill.stamp())), fill.placeholder(), fill.id()))
+                .toList();
     }
 
     /** At the end of a recovery the store is opened anew, and nothing answers for a moment. */
@@ -176,15 +197,13 @@ public final class Salvage {
         return rows;
     }
 
-    private static int exportHeld(List<List<Value>> lines, Path to) throws IOException {
+    private static void list(List<String> columns, List<List<Value>> lines, Path file) throws IOException {
         if (!lines.isEmpty()) {
-            Path file = to.resolve(HELD_FILE);
             PrivateFiles.createFolder(file.resolveSibling(""));
             StringBuilder csv = new StringBuilder(BYTE_ORDER_MARK);
-            new SheetWriter(csv).write(HeldEdits.COLUMNS, lines);
+            new SheetWriter(csv).write(columns, lines);
             PrivateFiles.write(file, csv.toString());
         }
-        return lines.size();
     }
 
     /** The copy for SQL is made anew, which takes as long as the tables are large. */

@@ -55,6 +55,12 @@ final class SalvageCommand implements Callable<Integer> {
                     .println("This folder was recovering. Those are only the rows that were entered at " + peer.name()
                             + ", as far as it had its log back, and those of a backup that it was restored from.");
         }
+        if (outcome.fills() > 0) {
+            spec.commandLine()
+                    .getOut()
+                    .println("An id that was filled in may not have found its row. All of them are listed in "
+                            + folder.resolve(Salvage.FILLS_FILE) + ".");
+        }
         if (!outcome.hadNetworkKey()) {
             spec.commandLine()
                     .getOut()

@@ -197,6 +197,22 @@ class SalvageTest {
     }
 
     @Test
+    void aFolderThatWasRecoveringListsItInstead() throws Exception {
+        fillInAnExaminer();
+        loseTheDiskWhileANeighbourIsDown();
+        run(0, "restore", folder.resolve("south.zip"), "--data", site.data());
+        beginToRecover();
+        site.down();
+        for (String holder : List.of("north", "south", "west", "_authority")) {
+            Files.delete(Credentials.of(site.net(), holder).folder().resolve("network.key"));
+        }
+
+        assertThat(salvageStopped()).contains("held/fills.csv");
+
+        assertThat(folder.resolve("out/held/fills.csv")).content().containsPattern("south:\\d+,.+,77");
+    }
+
+    @Test
     void aDamagedNetworkKeyIsPassedOver() throws Exception {
         fillInAnExaminer();
         PrivateFiles.deleteAll(site.net().resolve("secrets/_authority"));
