@@ -325,6 +325,14 @@ public record Applied(Path folder) {
         }
     }
 
+    /** A bundle takes an edition as it was made, and a peer that recovers needs that to go on. */
+    public void requireKeptRowsAreSafe(DefinitionChange change, boolean keepsRows) throws IOException {
+        AppliedFile.Contents own = record();
+        if (!isBundle() && withBrought(own).equals(own)) {
+            KeptSources.requireReady(folder, change, keepsRows);
+        }
+    }
+
     /** A folder that is put back from an old copy would give out the numbers of its lost editions again. */
     private void requireNoneIsAhead(Network network) throws IOException {
         Map<String, Long> running = Clocks.ofEditions(folder, network);

@@ -84,6 +84,7 @@ final class ApplyCommand implements Callable<Integer> {
         } else if (!dropsRows) {
             Removals.requireNone(change);
         }
+        applied.requireKeptRowsAreSafe(change, keepsRows);
         if (!renamesIds) {
             Applied.requireNoneRenamed(change);
         }

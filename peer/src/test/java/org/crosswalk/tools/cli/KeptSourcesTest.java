@@ -1,0 +1,51 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.tools.cli.Site.run;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.crosswalk.host.credentials.PrivateFiles;
+import org.crosswalk.host.process.TestNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** West has kept the student that south had passed on from north. Another mapping of south's to that table stays in force. */
+@Timeout(300)
+class KeptSourcesTest {
+    @Test
+    void northsMappingIsDroppedOnlyOnceSouthHasItsDiskBack(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        new TestNetwork(site.net())
+                .campus("north")
+                .campus("south")
+                .campus("west")
+                .mapping("out", "north.student(id: i, name: n) -> south.student(id: i, name: n)")
+                .mapping("on", "south.student(id: i, name: n), i < 10 -> west.student(id: i, name: n)")
+                .mapping("other", "south.student(id: i, name: n), i >= 10 -> west.student(id: i, name: n)");
+        try {
+            site.up();
+            site.client("north").commit(TestNetwork.insertStudents(1, 1));
+            site.settle();
+            Files.delete(site.net().resolve("mappings/on.map"));
+            run(0, "apply", site.net(), "--keep-rows");
+            site.settle();
+            site.kill("south");
+            PrivateFiles.deleteAll(site.data().resolve("south"));
+            Files.delete(site.net().resolve("mappings/out.map"));
+
+            assertThat(run(1, "apply", site.net(), "--drop-rows")).contains("nothing was changed", "Start south");
+
+            // The peers start, though the folder has an edit that needs an option.
+            assertThat(run(1, "up", site.net(), "--data", site.data())).contains("1 started");
+            site.settle();
+            run(0, "apply", site.net(), "--drop-rows");
+            site.settle();
+            assertThat(site.students("south")).isZero();
+            assertThat(site.students("west")).isEqualTo(1);
+        } finally {
+            site.down();
+        }
+    }
+}
