@@ -1,9 +1,10 @@
 package org.crosswalk.core.deposits;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -12,13 +13,6 @@ import org.crosswalk.model.value.Tau;
 
 /** Sends a transaction's entry ahead of the first message that names it, so that a campus with a part of it can give all of it back. */
 final class Forwarding {
-    /** What is known of an entry that has crossed a connection, either way. */
-    private enum Crossing {
-        UNRECORDED,
-        /** The store has the message with which the neighbour is sure to have it. */
-        RECORDED
-    }
-
     private static final int MOST_REMEMBERED = 256;
 
     private final int self;
@@ -26,14 +20,26 @@ final class Forwarding {
     private final OwnLog log;
     private final KeptEntries kept;
     /** By neighbour: the latest entries that have crossed its connection. */
-    private final List<SequencedMap<Tau, Crossing>> crossings = new ArrayList<>();
+    private final List<SequencedSet<Tau>> crossings = new ArrayList<>();
+
+    /**
+     * Some entries for which the store has the message with which a neighbour is sure to have them. Each is its stamp's hash plus its
+     * connection's mark. Messages name ever more old transactions as the rows age, and this spares a read for most.
+     */
+    private final long[] recorded = new long[1 << 14];
+
+    /** By neighbour: a number that no other connection has had. */
+    private final long[] connectionMarks;
+
+    private final SplittableRandom marks = new SplittableRandom(0);
 
     Forwarding(int self, Batch batch, List<? extends Neighbour> neighbours, OwnLog log, KeptEntries kept) {
         this.self = self;
         this.batch = batch;
         this.log = log;
         this.kept = kept;
-        neighbours.forEach(_ -> crossings.add(new LinkedHashMap<>()));
+        neighbours.forEach(_ -> crossings.add(new LinkedHashSet<>()));
+        connectionMarks = marks.longs(neighbours.size()).toArray();
     }
 
     /**
@@ -44,25 +50,28 @@ final class Forwarding {
         if (neighbour.isLaptop()) {
             return true;
         }
-        SequencedMap<Tau, Crossing> crossed = crossings.get(neighbour.index());
+        SequencedSet<Tau> crossed = crossings.get(neighbour.index());
         for (Tau stamp : named) {
-            if (stamp.origin() == neighbour.peer()) {
+            long mark = stamp.hash() + connectionMarks[neighbour.index()];
+            int place = (int) (mark >>> 32) & recorded.length - 1;
+            if (stamp.origin() == neighbour.peer() || recorded[place] == mark) {
                 continue;
             }
-            Crossing crossing = crossed.get(stamp);
-            if (crossing != Crossing.RECORDED && !hasGoneBefore(neighbour, stamp, message)) {
-                if (crossing == null && neighbour.room() == 0) {
+            if (!hasGoneBefore(neighbour, stamp, message)) {
+                boolean hasCrossed = crossed.contains(stamp);
+                if (!hasCrossed && neighbour.room() == 0) {
                     return false;
                 }
-                if (crossing == null && !send(neighbour, stamp)) {
+                if (!hasCrossed && !send(neighbour, stamp)) {
                     continue;
                 }
                 batch.put(key(neighbour, stamp), new Encoder().number(message));
             }
-            crossed.putLast(stamp, Crossing.RECORDED);
+            crossed.addLast(stamp);
+            recorded[place] = mark;
         }
         while (crossed.size() > MOST_REMEMBERED) {
-            crossed.pollFirstEntry();
+            crossed.removeFirst();
         }
         return true;
     }
@@ -100,15 +109,16 @@ final class Forwarding {
 
     /** Returns whether that is news. Nothing is forgotten while a message that names more than are remembered waits for room. */
     private boolean noteCrossing(Neighbour neighbour, Tau stamp) {
-        SequencedMap<Tau, Crossing> crossed = crossings.get(neighbour.index());
-        boolean isNew = crossed.putIfAbsent(stamp, Crossing.UNRECORDED) == null;
+        SequencedSet<Tau> crossed = crossings.get(neighbour.index());
+        boolean isNew = crossed.add(stamp);
         if (isNew && crossed.size() == MOST_REMEMBERED + 1) {
-            crossed.pollFirstEntry();
+            crossed.removeFirst();
         }
         return isNew;
     }
 
     void disconnected(Neighbour neighbour) {
         crossings.get(neighbour.index()).clear();
+        connectionMarks[neighbour.index()] = marks.nextLong();
     }
 }

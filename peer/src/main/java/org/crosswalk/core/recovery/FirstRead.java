@@ -78,11 +78,13 @@ public final class FirstRead {
 
     /** The peers without which it cannot show again what it had shown. */
     List<String> waitingFor() {
-        return awaited.stream()
-                .flatMap(layers.gate()::awaitedPeers)
-                .distinct()
-                .sorted()
-                .toList();
+        return awaited.isEmpty()
+                ? List.of()
+                : awaited.stream()
+                        .flatMap(layers.gate()::awaitedPeers)
+                        .distinct()
+                        .sorted()
+                        .toList();
     }
 
     public long wakeAtMs() {

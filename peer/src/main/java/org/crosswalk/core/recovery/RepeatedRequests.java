@@ -55,6 +55,9 @@ final class RepeatedRequests {
     }
 
     Status.Rows status(long wallMs) {
+        if (repeats.isEmpty()) {
+            return new Status.Rows(0, List.of());
+        }
         List<String> recent = repeats.values().stream()
                 .filter(repeat -> wallMs < repeat.foundAtMs + LISTED_FOR_MS)
                 .map(Repeat::words)
