@@ -29,3 +29,18 @@ A stop syncs the file and writes its checksums beside it, and a start takes thos
 
 `count --peers 300 --rows 1500000 --load-students 150 --seed 9` stores 530 bytes a row at c6bb2c74 and 700 at 5f680421. Deposits went from 40 to 206, since they [follow their rows](third-deposits-follow-rows.md), and no other kind of record gained over 6.
 They are encrypted, so RocksDB cannot compress them. We had suspected the host.
+
+## Four faults of the first design
+
+A second reading of what the code assumes of SQLite found them. Each has a test in `FollowerTest` that failed before f2663aff.
+
+| fault | cause | cure |
+|---|---|---|
+| An `apply` during a query of over ten seconds threw the intact copy away, and kept the deleted file open | Only the last connection to close empties the log, and closing left the readers running | Closing breaks them off and waits for them |
+| With little room, that `apply` stopped the peer for good | Putting the saved copy in place failed, and so did the opening | The copy is then rebuilt |
+| Steady slow queries kept the copy from being saved, so no step was forgotten | A saving needed a complete checkpoint by chance | A saving that is due drains the readers, as a long log does |
+| Another program could open the file after the first saving, and deleted its log | Closing any descriptor of a file drops the process's lock on it | The saver's descriptor stays open. It is stopped by a flag, since an interrupt closes a channel |
+
+Breaking a query off would have turned its answer into a 503, and waiting for it would have kept all edits waiting for up to 30 s. So its request goes back to the `Lobby`, and is answered under the next definition.
+
+Left as they are, and only read: `SQLITE_CANTOPEN` counts as damage, though a lack of descriptors gives it too; nothing is saved while less than twice the copy is free; and each start saves the whole copy in its first minute with a step.

@@ -68,3 +68,38 @@ A row whose speaker first runs in a later turn does not store the hash of its re
 
 `crosswalk-lab fan-out` ran on six cores that other work kept busy. With 1,667 rows at each hop, and so 10,000 in all, five edits took 1.4 to 1.9 s. With 10,000 at each hop, ten took 5.2 to 19.7 s, the first of a run being the slowest.
 Compiling took 32% of those young peers' time, the collector 30%, and turns 27%.
+
+## A second look, at f2663aff
+
+The aim was to halve the store's operations, and to quarter the allocation. **Neither was reached, and no short way to either was found.**
+Twelve real peers had 5 million rows and the first compiler, on cores that other work kept full. These are shares of the engine's thread, in one profile each.
+
+| | 600 edits a second | 2,200, an overload |
+|---|---|---|
+| scans; of those, of the sayings, and of a changed row's readers | 8.0%; 1.9, 1.5 | 13.3%; 3.6, 2.2 |
+| gets | 5.3% | 7.8% |
+| giving RocksDB the batch | 4.9% | 3.3% |
+| writing and syncing the log | 6.3% | 3.3% |
+| speakers' steps, with their reads | 14.6% | 20.7% |
+| deciding which waves may show, and preparing overdue ones | 1.6% | 4.6% |
+| of the whole process: compactions; the collector | 3.2%; 1.8% | 2.7%; 9.7% |
+
+The last two rows grow with a backlog, so an overload feeds itself a little: `Decision.ready` and `Inbound.prepareParts` walk all waiting waves in each turn, and long turns keep their rows through young collections.
+
+What 40,023 derived rows asked of the store, in `count --peers 12 --rows 400000 --seconds 15` with counters added:
+
+| | times | what would remove it |
+|---|---|---|
+| a scan of a student's enrolments, by each exam's speaker | 46,700 | nothing short of another layout. A silent speaker needs it too, to know that it is silent |
+| an exam listed as a reader of those enrolments | 40,100 | finding the exams by the prefix of their key |
+| an exam listed as a reader of its course, its student or one enrolment | about 40,000 | for the course, the index, which has 32,000 entries for the same exams |
+| a scan of sayings; of those, empty | 30,500; 10,900 | a note in the row, which lost above |
+| a scan of a changed row's readers; of those, empty | 13,900; 11,400 | the filter for prefixes, which lost above |
+
+| change | gain by itself |
+|---|---|
+| `Forwarding` remembers 16,384 hashes of what its neighbours are sure to have, where it had 256 stamps for each. Kept | In `count --peers 30 --rows 100000 --rate 1500 --seconds 60`, gets for a row were 3.12, 3.21 and 3.37 in the three thirds, and are 3.09, 3.03 and 2.97. Nothing else changed |
+| A mark in place of the records of forwarded stamps. Not built | A neighbour gets only the entries that its messages name, so no mark says which it has |
+| Finding exams by their keys, and not as readers. Not built | By the counts a fifth of the puts, which by the profile is about 1.5% of the time. It would wake speakers that have not yet run from their own birth, and those would date their rows by another wave |
+
+Allocation is as flat as time. Of 71 kB a row, with compact headers, `Encoder` and its copies are 15%, the arrays of `Packing` 4% and `Tau.inRound` 3%. No other place has over 1.5%, and most are in `meaning`.
