@@ -36,31 +36,44 @@ record Foundlings(Reading reading) {
         }
         Tau written = since(child, reference.columns());
         Optional<Image> whenWritten = holder.apply(after(written)).filter(_ -> taken.isAfter(written));
-        return child.witnesses().stream()
-                .map(insert -> isEdited(child, reference.columns())
+        for (Image.Witness insert : child.witnesses()) {
+            Stamps noted = noted(child, insert, reference);
+            Image meant = births(parent).anyMatch(noted::has)
+                    ? null
+                    : others.stream()
+                            .filter(other -> births(other).anyMatch(noted::has))
+                            .findFirst()
+                            .or(() -> whenWritten)
+                            .orElse(null);
+            if (meant == null || areOne(meant, parent)) {
+                continue;
+            }
+            // Whoever passes a number on decides what becomes of the own children, and of no other peer's.
+            boolean isTakers = reference.columns().stream()
+                    .anyMatch(column -> child.winner(column).author().origin() == taken.origin());
+            boolean isOthers =
+                    births(meant).anyMatch(noted::has) && insert.claim().root().origin() != taken.origin();
+            if ((isTakers && areEntered(meant, parent) && !isKept(child, taken))
+                    || ((!isTakers || isOthers) && canBeToldApart(meant, parent, taken))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isKept(Image child, Tau taken) {
+        return after(taken).state(child.rel(), child.parts().getFirst().key()).live(child.rel()) instanceof Life kept
+                && kept.birth().equals(child.life().birth());
+    }
+
+    /** A reference may name its parent. Otherwise its insert has noted all parents, which holds until an edit chooses another. */
+    private static Stamps noted(Image child, Image.Witness insert, Table.ForeignKey reference) {
+        Stamps named = child.winner(reference.columns().getFirst()).parent();
+        return named.size() > 0
+                ? named
+                : isEdited(child, reference.columns())
                         ? Stamps.NONE
-                        : insert.claim().support().seen())
-                .filter(noted -> births(parent).noneMatch(noted::has))
-                .flatMap(noted -> others.stream()
-                        .filter(other -> births(other).anyMatch(noted::has))
-                        .findFirst()
-                        .or(() -> whenWritten)
-                        .stream())
-                .filter(meant -> !areOne(meant, parent))
-                .anyMatch(meant -> reference.columns().stream()
-                                .anyMatch(
-                                        column -> child.winner(column).author().origin() == taken.origin())
-                        ? areEntered(meant, parent)
-                                && !(after(taken)
-                                                        .state(
-                                                                child.rel(),
-                                                                child.parts()
-                                                                        .getFirst()
-                                                                        .key())
-                                                        .live(child.rel())
-                                                instanceof Life kept
-                                        && kept.birth().equals(child.life().birth()))
-                        : canBeToldApart(meant, parent, taken));
+                        : insert.claim().support().seen();
     }
 
     /** With ids, a number is a name. */
@@ -131,7 +144,7 @@ record Foundlings(Reading reading) {
 
     private static boolean isEdited(Image row, List<Integer> columns) {
         return Stream.concat(columns.stream().map(row::winner), keyEdits(row, columns))
-                .anyMatch(cell -> !cell.isInsert());
+                .anyMatch(cell -> !cell.isInsert() && cell.verb() != Cell.Verb.CASCADE);
     }
 
     private static Stream<Cell> keyEdits(Image row, List<Integer> columns) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,8 @@ final class Draft {
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** Of a new row: see {@link PassedKeys#toNote}. */
     Stamps enteredFor = Stamps.NONE;
+    /** Of a row that has been logged as an insert. */
+    Tau birth = Tau.NONE;
     /** How the children that its delete has acted on had spelled it. */
     final Set<Value> released = new HashSet<>();
 
@@ -106,6 +111,20 @@ final class Draft {
                 && base.own() == null
                 && isMoved()
                 && Arrays.stream(rel.key).allMatch(column -> !typed.get(column) || cascaded.get(column));
+    }
+
+    /** Whether a cascade in this column need not be logged, since the reference names its parent and each peer takes it along by itself. */
+    boolean followsByItself(int column, Stamps parent) {
+        return base != null
+                && base.own() == null
+                && cascaded.get(column)
+                && !chosen.get(column)
+                && parent.size() > 0
+                && base.winner(column).parent().equals(parent)
+                && base.witnesses().stream()
+                        .allMatch(other -> other.claim()
+                                .birth()
+                                .equals(requireNonNull(base).life().birth()));
     }
 
     /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */

@@ -19,6 +19,7 @@ import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
@@ -91,6 +92,37 @@ final class Drafts {
         return places.containsKey(new Place(by.id(), List.of(values)))
                 ? find(by, values).stream().flatMap(draft -> Stream.ofNullable(draft.base))
                 : constraints.having(by, values, 1).stream().map(row -> requireNonNull(shown.row(row.rel, row.key)));
+    }
+
+    /** By column: the births of the row that a reference leads to. */
+    Stamps[] parentsOf(Draft child) {
+        Stamps[] parents = new Stamps[child.rel.width];
+        Arrays.fill(parents, Stamps.NONE);
+        for (Reference reference : constraints.of(child.rel).parents()) {
+            Stamps births = canFollow(reference)
+                    ? birthsOf(reference.parent(), reference.child().of(child.values))
+                    : Stamps.NONE;
+            Arrays.stream(reference.child().columns()).forEach(column -> parents[column] = births);
+        }
+        return parents;
+    }
+
+    /** A new number takes the child along, or the child goes by an id. Any other child is moved only by a cascade that comes back from elsewhere. */
+    static boolean canFollow(Reference reference) {
+        return reference.declared().onUpdate() == Table.Action.CASCADE
+                || (reference.parent().access().isKey()
+                        && !reference.parent().rel().table.uniques().isEmpty());
+    }
+
+    private Stamps birthsOf(Columns by, Value @Nullable [] values) {
+        if (values != null && places.containsKey(new Place(by.id(), List.of(values)))) {
+            for (Draft parent : find(by, values)) {
+                if (parent.birth.isSome()) {
+                    return Stamps.of(parent.birth);
+                }
+            }
+        }
+        return findShown(by, values).map(Image::births).findFirst().orElse(Stamps.NONE);
     }
 
     Draft open(Image base) {
@@ -202,7 +234,8 @@ final class Drafts {
                     .stream()
                     .filter(child -> child.base != null
                             && !child.typed.get(column)
-                            && isItsName.test(child.base.winner(column).value()))
+                            && isItsName.test(child.base.winner(column).value())
+                            && !(parent.base != null && parent.base.isParentOf(child.base.winner(column))))
                     .forEach(child -> child.pinned.set(column));
         }
     }

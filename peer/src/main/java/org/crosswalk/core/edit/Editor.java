@@ -149,7 +149,7 @@ public final class Editor implements VisibleRows {
         permission.toCauseAll(besides::foreseen);
         shownEffects = besides::shown;
         events = new OwnEvents(plan, rows, visibility, constraints, stamp);
-        events.log(sheet.drafts());
+        events.log(sheet);
         return events.changes();
     }
 

@@ -30,19 +30,20 @@ final class Following {
         Rel rel = row.rel();
         Cell[] cells = new Cell[rel.width];
         key.forEach((column, value) -> cells[column] = new Cell(
-                value,
-                rel.keyPlace[column] >= 0 && value.equals(part.key().get(rel.keyPlace[column]))
-                        ? Cell.Kind.REPLACED
-                        : Cell.Kind.ENTERED,
-                isChosen.test(column) ? Cell.Verb.CORRECTION : verb(row, column),
-                stamp,
-                stamp,
-                Stamps.of(stamp),
-                Stamps.of(stamp),
-                Taint.NONE,
-                Route.of(rel.place(column)),
-                Tau.NONE,
-                null));
+                        value,
+                        rel.keyPlace[column] >= 0 && value.equals(part.key().get(rel.keyPlace[column]))
+                                ? Cell.Kind.REPLACED
+                                : Cell.Kind.ENTERED,
+                        isChosen.test(column) ? Cell.Verb.CORRECTION : verb(row, column),
+                        stamp,
+                        stamp,
+                        Stamps.of(stamp),
+                        Stamps.of(stamp),
+                        Taint.NONE,
+                        Route.of(rel.place(column)),
+                        Tau.NONE,
+                        null)
+                .referringTo(row.winner(column).parent()));
         return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 

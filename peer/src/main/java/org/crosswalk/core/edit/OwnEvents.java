@@ -41,6 +41,9 @@ final class OwnEvents {
     private final Deletion deletion;
     private final TakeOvers takeOvers;
     private boolean entersNewcomers;
+    /** Of the row that is being logged: see {@link Drafts#parentsOf}. */
+    private Stamps @Nullable [] parents;
+
     private final Tau stamp;
     private final List<Change> changes = new ArrayList<>();
     /** For each edit that gave an event, the key that its author left its row under. */
@@ -64,13 +67,16 @@ final class OwnEvents {
         return typedKeys.get(change.edit);
     }
 
-    void log(List<Draft> drafts) {
+    void log(EditRunner sheet) {
+        List<Draft> drafts = sheet.drafts();
         takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
         entersNewcomers = drafts.stream().anyMatch(draft -> draft.base != null && draft.isNamed)
                 && drafts.stream().noneMatch(Draft::outlivesItsParent);
         for (Draft draft : drafts) {
+            parents =
+                    draft.isDeleted || draft.typed.isEmpty() && draft.pinned.isEmpty() ? null : sheet.parentsOf(draft);
             log(draft, mergers.of(draft));
         }
     }
@@ -79,6 +85,11 @@ final class OwnEvents {
     private void log(Draft draft, List<Image> met) {
         int before = changes.size();
         draft.hasUnseenRivals = draft.meetsOnlyUnseen && !met.isEmpty();
+        for (int c = 0; parents != null && !draft.isTakenOver() && !draft.isAdopted() && c < draft.rel.width; c++) {
+            if (draft.followsByItself(c, parents[c])) {
+                draft.typed.clear(c);
+            }
+        }
         if (draft.isDeleted && draft.rel.naming() == null) {
             met.forEach(row -> delete(draft, row));
         } else if (!met.isEmpty() || draft.isParting()) {
@@ -293,6 +304,7 @@ final class OwnEvents {
                 ? moved.life()
                 : draft.base != null && draft.isMoved() && takeOvers.succeeds(draft.base) ? draft.base.life() : null;
         Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
+        draft.birth = birth;
         Cell exists = cell(
                 former != null && !former.identity().equals(Rel.entryOfBirth(birth))
                         ? former.identity()
@@ -473,6 +485,7 @@ final class OwnEvents {
     }
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {
-        changes.add(Change.own(rel, key, stamp, kind, body, typedKeys.size()));
+        Claim noted = parents == null || rel.isBindings() ? body : body.referringTo(rel, parents);
+        changes.add(Change.own(rel, key, stamp, kind, noted, typedKeys.size()));
     }
 }

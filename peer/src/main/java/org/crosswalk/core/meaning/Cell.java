@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param taint those of its authors that some peer distrusts
  * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found. Of a renamed own row: when it was entered
  * @param seen of an own value in a network with ranks: see {@link Seen}. Of a support: see {@link PassedKeys#toNote}
+ * @param parents of a reference: the births of the row that it was written for. Of a support: the same for each place of its key
  * @param next in a claim: the value of the next class, or null
  */
 public record Cell(
@@ -34,6 +35,7 @@ public record Cell(
         Route route,
         Tau saw,
         Stamps seen,
+        List<Stamps> parents,
         @Nullable Cell next) {
     public Cell(
             Content content,
@@ -47,7 +49,7 @@ public record Cell(
             Route route,
             Tau saw,
             @Nullable Cell next) {
-        this(content, kind, verb, author, age, causes, needs, taint, route, saw, Stamps.NONE, next);
+        this(content, kind, verb, author, age, causes, needs, taint, route, saw, Stamps.NONE, List.of(), next);
     }
 
     /** From the weakest to the strongest. */
@@ -139,34 +141,59 @@ public record Cell(
     }
 
     public Cell with(Content other, Kind otherKind) {
-        return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, seen, null);
+        return new Cell(other, otherKind, verb, author, age, causes, needs, taint, route, saw, seen, parents, null);
     }
 
     /** A parent's own new name corrects the keys of other peers' children. */
     Cell asCorrection() {
         return isCorrection()
                 ? this
-                : new Cell(content, kind, Verb.CASCADE, author, age, causes, needs, taint, route, saw, seen, null);
+                : new Cell(
+                        content,
+                        kind,
+                        Verb.CASCADE,
+                        author,
+                        age,
+                        causes,
+                        needs,
+                        taint,
+                        route,
+                        saw,
+                        seen,
+                        parents,
+                        null);
     }
 
     public Cell asOldAs(Cell other) {
-        return new Cell(content, kind, verb, author, other.age, causes, needs, taint, route, saw, seen, null);
+        return new Cell(content, kind, verb, author, other.age, causes, needs, taint, route, saw, seen, parents, null);
     }
 
     /** Its value, as that of no edit. */
     Cell asDefault() {
         return new Cell(
-                content, Kind.DEFAULT, Verb.INSERT, author, age, Stamps.NONE, needs, taint, route, saw, seen, null);
+                content,
+                Kind.DEFAULT,
+                Verb.INSERT,
+                author,
+                age,
+                Stamps.NONE,
+                needs,
+                taint,
+                route,
+                saw,
+                seen,
+                parents,
+                null);
     }
 
     public Cell asUpdate() {
-        return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, seen, null);
+        return new Cell(content, kind, Verb.UPDATE, author, age, causes, needs, taint, route, saw, seen, parents, null);
     }
 
     /** A value that a later transaction only takes along is still its author's edit, and is held with that. */
     public Cell takenAlong() {
         Stamps both = causes.with(Stamps.of(author));
-        return new Cell(content, kind, verb, author, age, both, both, taint, route, saw, seen, next);
+        return new Cell(content, kind, verb, author, age, both, both, taint, route, saw, seen, parents, next);
     }
 
     /** Only at the peer where that was done. */
@@ -175,11 +202,12 @@ public record Cell(
     }
 
     Cell needing(Stamps more) {
-        return new Cell(content, kind, verb, author, age, causes, needs.with(more), taint, route, saw, seen, next);
+        return new Cell(
+                content, kind, verb, author, age, causes, needs.with(more), taint, route, saw, seen, parents, next);
     }
 
     Cell withValue(Value same) {
-        return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, seen, next);
+        return new Cell(same, kind, verb, author, age, causes, needs, taint, route, saw, seen, parents, next);
     }
 
     Cell replaced() {
@@ -187,13 +215,26 @@ public record Cell(
     }
 
     Cell by(Route other, Taint otherTaint) {
-        return new Cell(content, kind, verb, author, age, causes, needs, otherTaint, other, Tau.NONE, null);
+        return new Cell(
+                content,
+                kind,
+                verb,
+                author,
+                age,
+                causes,
+                needs,
+                otherTaint,
+                other,
+                Tau.NONE,
+                Stamps.NONE,
+                parents,
+                null);
     }
 
     Cell tainted(Taint other) {
         return other.equals(taint)
                 ? this
-                : new Cell(content, kind, verb, author, age, causes, needs, other, route, saw, seen, next);
+                : new Cell(content, kind, verb, author, age, causes, needs, other, route, saw, seen, parents, next);
     }
 
     Cell seeing(Tau upTo) {
@@ -201,17 +242,44 @@ public record Cell(
     }
 
     Cell seeingOnly(Tau upTo) {
-        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, seen, null);
+        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, upTo, seen, parents, null);
     }
 
     public Cell having(Stamps others) {
-        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, others, next);
+        return new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, others, parents, next);
+    }
+
+    /** The births of the row that a reference was written for, if it names that. See {@link Referents}. */
+    public Stamps parent() {
+        return parents.isEmpty() ? Stamps.NONE : parents.getFirst();
+    }
+
+    public boolean namesItsParent() {
+        return parent().size() > 0;
+    }
+
+    public Cell referringTo(Stamps parent) {
+        return referringTo(parent.size() == 0 ? List.of() : List.of(parent));
+    }
+
+    public Cell referringTo(List<Stamps> others) {
+        return others.equals(parents)
+                ? this
+                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, seen, others, next);
+    }
+
+    /** The cell that a support gives to one place of its key. */
+    Cell asKey(List<Value> key, int place) {
+        List<Stamps> parent =
+                place < parents.size() && parents.get(place).size() > 0 ? List.of(parents.get(place)) : List.of();
+        return new Cell(
+                key.get(place), Kind.ENTERED, verb, author, age, causes, needs, taint, route, saw, seen, parent, null);
     }
 
     public Cell before(@Nullable Cell other) {
         return other == null && next == null
                 ? this
-                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, seen, other);
+                : new Cell(content, kind, verb, author, age, causes, needs, taint, route, saw, seen, parents, other);
     }
 
     /** Whether a stamp in its chain only says who has entered it. */
@@ -275,6 +343,7 @@ public record Cell(
                         && taint.equals(c.taint)
                         && saw.equals(c.saw)
                         && seen.equals(c.seen)
+                        && parents.equals(c.parents)
                         && hasValueOf(c)
                         && route.equals(c.route)
                         && causes.equals(c.causes)
@@ -289,7 +358,11 @@ public record Cell(
         long hash =
                 (((content.hashCode() * 31L + route.hashCode()) * 31 + causes.hashCode()) * 31 + needs.hashCode()) * 31
                         + Objects.hashCode(next);
-        return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31 + taint.hashCode() + saw.hash())
+        return Long.hashCode((((hash * 31 + age.hash()) * 31 + author.hash()) * 31
+                                + taint.hashCode()
+                                + saw.hash()
+                                + parents.hashCode()
+                                - 1)
                         * 0x9E3779B97F4A7C15L)
                 + kind.ordinal() * 3
                 + verb.ordinal();
@@ -297,6 +370,7 @@ public record Cell(
 
     @Override
     public String toString() {
-        return Values.text(value()) + " " + kind + " " + verb + " " + age + route + (next == null ? "" : " | " + next);
+        return Values.text(value()) + " " + kind + " " + verb + " " + age + route
+                + (parents.isEmpty() ? "" : " for " + parents) + (next == null ? "" : " | " + next);
     }
 }

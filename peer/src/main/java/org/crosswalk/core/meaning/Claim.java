@@ -60,6 +60,9 @@ public record Claim(
     public static final int OWN_ROW_ALONE = 512;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
+    /** In a patch: it has the present names of its row's parents. See {@link Referents}. */
+    static final int FOLLOWS = 8192;
+
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
     static final int LOOKED_UP = 4096;
     /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
@@ -206,7 +209,7 @@ public record Claim(
                 ? NOTHING
                 : new Claim(
                         isDeleted ? birth : Tau.NONE,
-                        isDeleted ? support : Cell.bare(Value.NULL, Tau.NONE, route()),
+                        isDeleted ? support().referringTo(Stamps.NONE) : Cell.bare(Value.NULL, Tau.NONE, route()),
                         List.of(),
                         Tau.NONE,
                         0,
@@ -261,6 +264,22 @@ public record Claim(
 
     public Claim withCells(Cell[] others) {
         return new Claim(birth, support, homes, latest, depth, flags, member, others);
+    }
+
+    /** With the births of the rows that its references are written for, by column. */
+    public Claim referringTo(Rel rel, Stamps[] parents) {
+        Cell[] noted = cells.clone();
+        for (int c = 0; c < noted.length; c++) {
+            if (noted[c] != null && parents[c].size() > 0) {
+                noted[c] = noted[c].referringTo(parents[c]);
+            }
+        }
+        List<Stamps> ofKey =
+                Arrays.stream(rel.key).mapToObj(column -> parents[column]).toList();
+        Cell exists = support != null && ofKey.stream().anyMatch(parent -> parent.size() > 0)
+                ? support.referringTo(ofKey)
+                : support;
+        return new Claim(birth, exists, homes, latest, depth, flags, member, noted);
     }
 
     Claim flagged(int flag) {

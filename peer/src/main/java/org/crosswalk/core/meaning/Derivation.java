@@ -52,7 +52,7 @@ record Derivation(
         if (spot.atom() == target.anchor
                 && position >= 0
                 && !witness.is(row.witnesses().get(0))) {
-            return List.of(witness.claim().support().with(witness.part().key().get(position), Cell.Kind.ENTERED));
+            return List.of(witness.claim().support().asKey(witness.part().key(), position));
         }
         List<Cell> cells = row.cells().get(spot.column());
         if (spot.atom() == target.anchor

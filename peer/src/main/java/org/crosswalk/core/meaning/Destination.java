@@ -204,7 +204,9 @@ final class Destination {
     }
 
     private boolean differsBeyondIds(Home home, List<Value> key) {
+        // A reference that names its parent may be spelled otherwise at home, and is the same all the same.
         IntPredicate isId = i -> Unknown.NAMED.is(key.get(i))
+                || translation.namesItsParent(target.atom.table().key().get(i))
                 || rule.isInvented(
                         Atoms.term(target.atom, target.atom.table().key().get(i)));
         return Seal.isSealed(home.key())

@@ -63,6 +63,24 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return parts.get(0).life;
     }
 
+    /** Those by which any peer may know it. A row that is only gathered from others has none, since it is nothing but its key. */
+    public Stamps births() {
+        Stamps births = Stamps.NONE;
+        for (Witness witness : witnesses) {
+            if (witness.claim().latest().isSome()
+                    && witness.claim().birth().isSome()
+                    && !witness.claim().is(Claim.MENTION)) {
+                births = births.with(Stamps.of(witness.claim().birth())).with(Stamps.of(witness.part.life.birth));
+            }
+        }
+        return births;
+    }
+
+    /** Whether a reference names this row as its parent. */
+    public boolean isParentOf(Cell reference) {
+        return Referents.isOf(this, reference.parent());
+    }
+
     public Cell winner(int column) {
         return cells.get(column).get(0);
     }

@@ -50,7 +50,11 @@ final class Inheritance {
         List<Integer> naming = speaker.plan.atlas.naming(rule.tables[spot.atom()]);
         boolean isName = naming != null && naming.contains(spot.column());
         boolean hasBeenThere = answer.route().visited(place, true);
-        if (isName && (answer.isInsert() || answer.age().isBefore(choice.age()) || hasBeenThere)) {
+        if (isName
+                && (answer.isInsert()
+                        || match.rows()[spot.atom()].isParentOf(choice)
+                        || answer.age().isBefore(choice.age())
+                        || hasBeenThere)) {
             Cell reference = choice.by(choice.route().plus(rule.place(spot)), choice.taint());
             return new Translation.Result(reference, choice, choice.route().visited(place, choice.route().isCopy));
         }
@@ -84,6 +88,8 @@ final class Inheritance {
                         answer.taint(),
                         childs.under(answer.route()),
                         Tau.NONE,
+                        Stamps.NONE,
+                        answer.parents(),
                         null),
                 answer,
                 isEcho || isStated,

@@ -58,11 +58,12 @@ final class Merge {
         for (int c = 0; c < rel.width; c++) {
             List<Cell> cell = rel.keyPlace[c] >= 0
                     ? List.of(CorrectedKey.cell(rel, parts, first, c))
-                    : cell(rel, parts, witnesses, c);
+                    : Referents.resolved(cell(rel, parts, witnesses, c), parts, c);
             cells.add(
                     cell.isEmpty()
-                            ? List.of(
-                                    exists.with(Value.NULL, Cell.Kind.NULL).by(Route.of(rel.place(c)), exists.taint()))
+                            ? List.of(exists.with(Value.NULL, Cell.Kind.NULL)
+                                    .by(Route.of(rel.place(c)), exists.taint())
+                                    .referringTo(Stamps.NONE))
                             : cell);
             values[c] = cell.isEmpty() ? Value.NULL : cell.get(0).value();
         }
@@ -103,7 +104,7 @@ final class Merge {
                 continue;
             }
             for (Claim patch : part.life().patches) {
-                Cell said = patch.cell(column);
+                Cell said = patch.is(Claim.FOLLOWS) ? null : patch.cell(column);
                 while (said != null
                         && patch.is(Claim.LATE)
                         && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
@@ -310,7 +311,7 @@ final class Merge {
             return null;
         }
         Cell exists = witness.claim().support();
-        Cell here = exists.by(Route.of(rel.place(position)), exists.taint());
+        Cell here = exists.by(Route.of(rel.place(position)), exists.taint()).referringTo(Stamps.NONE);
         if (given.isReal()) {
             return here.with(given, Cell.Kind.DEFAULT);
         }

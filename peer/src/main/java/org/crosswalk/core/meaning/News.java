@@ -170,12 +170,14 @@ final class News {
                     && destination.isCorrectedKey(column)
                     && Unknown.CODE.is(value)
                     && to.key().contains(Unknown.usual(value));
-            if (differs || destination.isCorrectedKey(column)) {
+            // A reference that names its parent has followed that at home too.
+            if ((differs && !translation.namesItsParent(column)) || destination.isCorrectedKey(column)) {
                 Cell edit = differs ? latest : correctedKey(column);
                 say(
                         to,
                         target.formulas[column],
                         new ArrayList<>(List.of(edit.with(value, differs ? Cell.Kind.ENTERED : Cell.Kind.REPLACED)
+                                .referringTo(translation.identity(column).cell().parents())
                                 .by(edit.route().flagged(true, false), edit.taint()))));
             }
         }
@@ -227,6 +229,7 @@ final class News {
     private boolean followsARename(Cell cell, Target.Formula formula) {
         Spot from = formula.owners().getFirst();
         return cell.verb() == Cell.Verb.UPDATE
+                && !cell.namesItsParent()
                 && from.atom() != target.anchor
                 && derivation.row(from.atom()).rel().isName(from.column())
                 && cell.author().origin() != target.peer

@@ -22,6 +22,9 @@ public final class Packing {
     /** In the place of a head: what the cell has {@link Cell#seen} comes first. */
     private static final int SEEN = 5;
 
+    /** The same for its {@link Cell#parents}, which come before that. */
+    private static final int PARENTS = 13;
+
     private static final int HAS_NEXT = 32;
     private static final int IS_PLAIN = 64;
     private static final int HAS_NEEDS = 128;
@@ -89,6 +92,9 @@ public final class Packing {
             out.octet(cell == null ? ABSENT : GONE);
             return;
         }
+        if (!cell.parents().isEmpty()) {
+            out.octet(PARENTS).list(cell.parents(), parent -> write(out, parent));
+        }
         if (cell.seen().size() > 0) {
             write(out.octet(SEEN), cell.seen());
         }
@@ -135,6 +141,8 @@ public final class Packing {
         if (head == ABSENT || head == GONE) {
             return head == ABSENT ? null : Cell.GONE;
         }
+        List<Stamps> parents = head == PARENTS ? List.copyOf(in.list(() -> readStamps(in))) : List.of();
+        head = head == PARENTS ? in.octet() : head;
         Stamps seen = head == SEEN ? readStamps(in) : Stamps.NONE;
         head = head == SEEN ? in.octet() : head;
         boolean isPlain = (head & IS_PLAIN) != 0;
@@ -160,6 +168,7 @@ public final class Packing {
                 route,
                 saw,
                 seen,
+                parents,
                 (head & HAS_NEXT) != 0 ? readCell(in) : null);
     }
 

@@ -72,7 +72,7 @@ final class PlaceholderParents {
         Route route = copy != null ? copy.route() : child.route().plus(Route.place(parent.id, -1));
         return new Claim(
                 Binding.BIRTH,
-                child.support().by(route, child.support().taint()),
+                child.support().by(route, child.support().taint()).referringTo(Stamps.NONE),
                 copy != null ? copy.homes() : List.of(),
                 Tau.NONE,
                 // At the same depth it could displace that copy, as a repetition.

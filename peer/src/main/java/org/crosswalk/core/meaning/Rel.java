@@ -97,6 +97,14 @@ public final class Rel {
     final List<Access> byNumbers = new ArrayList<>();
 
     public boolean isParent;
+    /** The columns by which children mean one of its rows: those that foreign keys refer to, and its name. */
+    final BitSet referredTo = new BitSet();
+    /** The foreign keys whose rows follow their parents. See {@link Referents}. */
+    final List<Table.ForeignKey> references = new ArrayList<>();
+    /** Of a parent: its rows that have had another name, by their births. */
+    @Nullable
+    Access renamed;
+
     /** A mapping within this peer leads to it. */
     public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
@@ -357,6 +365,11 @@ public final class Rel {
     /** Only for a table with a {@link #naming}. */
     public Access byName() {
         return requireNonNull(byName);
+    }
+
+    /** Only for a parent. */
+    Access renamed() {
+        return requireNonNull(renamed);
     }
 
     public boolean isName(int column) {

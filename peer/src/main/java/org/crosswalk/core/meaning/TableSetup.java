@@ -20,9 +20,13 @@ final class TableSetup {
     void describe(Rel rel) {
         List<String> sources = sourcesOfHeads(rel);
         rel.hasOneRowForABirth = sources.stream().distinct().count() == sources.size();
-        rel.followsParents = rel.table.foreignKeys().stream()
-                .anyMatch(key -> key.onUpdate() == Table.Action.CASCADE
-                        && !Collections.disjoint(key.columns(), rel.table.key()));
+        rel.table.foreignKeys().stream()
+                .filter(key -> key.onUpdate() == Table.Action.CASCADE
+                        || key.columns().stream().allMatch(column -> plan.atlas.mayBeUnknown(rel.id, column)))
+                .forEach(rel.references::add);
+        rel.followsParents =
+                rel.references.stream().anyMatch(key -> !Collections.disjoint(key.columns(), rel.table.key()));
+        rel.speaksHere |= !rel.references.isEmpty();
         rel.isParent = plan.tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);
@@ -81,6 +85,20 @@ final class TableSetup {
     private static boolean isBesideAPlaceholder(Rel rel, int column) {
         return rel.table.foreignKeys().stream()
                 .anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
+    }
+
+    /** Once all tables are described. */
+    void noteReferences(Rel rel) {
+        for (Table.ForeignKey key : rel.references) {
+            Rel parent = plan.rel(key.parent());
+            key.columns().forEach(column -> rel.isRead[column] = true);
+            key.parentColumns().forEach(parent.referredTo::set);
+            parent.referredTo.stream().forEach(column -> parent.isRead[column] = true);
+            Arrays.stream(parent.naming == null ? new int[0] : parent.naming).forEach(parent.referredTo::set);
+            if (parent.renamed == null) {
+                parent.renamed = parent.listing("renamed", state -> Referents.entries(parent, state));
+            }
+        }
     }
 
     /** Admission asks for these later. They must have their numbers before those are stored. */

@@ -64,7 +64,8 @@ record PassedKeyFinder(
             return true;
         }
         List<Life> lives = visibility.state(parent, key).lives(parent);
-        Stamps meant = child.support().support().seen();
+        Stamps named = child.winner(reference.child().columns()[0]).parent();
+        Stamps meant = named.size() > 0 ? named : child.support().support().seen();
         return lives.size() != 1
                 || (parent.naming() != null
                         && meant.size() > 0

@@ -112,11 +112,13 @@ final class SetbackFinder {
         }
     }
 
+    /** An end within this peer says nothing of that: a child follows its parent here until its source has done so. */
     private static boolean isDeleted(Row row, Tau birth) {
         return birth.isSome()
                 && row.events.stream()
                         .anyMatch(event -> event.kind == State.END
                                 && event.stands()
+                                && event.feed() > 1
                                 && event.body.birth().equals(birth));
     }
 

@@ -1,0 +1,241 @@
+package org.crosswalk.core.meaning;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves a reference by the parent that it was written for, whatever that is called now. A reference carries the birth of that {@link Cell#parent}.
+ * If the parent has another key at this peer, the child's speaker gives the child a {@link Claim#FOLLOWS} patch with that key. This is no edit: the
+ * reference keeps its author and its age, and nothing is sent back, since each peer finds the same by itself.
+ */
+final class Referents {
+    private final Speaker speaker;
+    private final Tables tables;
+    private final Rel rel;
+
+    Referents(Speaker speaker) {
+        this.speaker = speaker;
+        tables = speaker.tables;
+        rel = speaker.rel;
+    }
+
+    /** Whether an item has a reference that names its parent. */
+    static boolean mayBeIn(Rel rel, State item) {
+        return !rel.references.isEmpty()
+                && (item.inputs.stream().anyMatch(input -> namesAParent(input.claim()))
+                        || item.marks.stream().anyMatch(mark -> mark.cell().namesItsParent()));
+    }
+
+    private static boolean namesAParent(Claim claim) {
+        for (Cell cell : claim.cells()) {
+            if (cell != null && cell.namesItsParent()) {
+                return true;
+            }
+        }
+        return claim.exists() && !claim.support().parents().isEmpty();
+    }
+
+    /** The entries of {@link Rel#renamed}. Only a row that has had another name is listed, so that no other wakes its children. */
+    static List<Value> entries(Rel rel, State item) {
+        List<Value> entries = List.of();
+        for (Life life : item.lives(rel)) {
+            boolean hasMerged = !life.isLive() && life.births.size() > 1;
+            if (item.wasRenamed
+                    || hasMerged
+                    || life.isMoved()
+                    || life.statements.getFirst().isOwnUnderACorrectedKey()) {
+                entries = Stream.concat(entries.stream(), life.births.stream().map(Rel::entryOfBirth))
+                        .distinct()
+                        .toList();
+            }
+        }
+        return entries;
+    }
+
+    /** A cell's values, each with the present name of its parent. */
+    static List<Cell> resolved(List<Cell> cells, List<Image.Piece> parts, int column) {
+        for (int p = 0; p < parts.size(); p++) {
+            if (followed(parts.get(p).life(), column) instanceof Cell present) {
+                cells = cells.stream()
+                        .map(cell -> cell.parent().equals(present.parent())
+                                ? cell.withValue(present.value()).needing(present.needs())
+                                : cell)
+                        .toList();
+            }
+        }
+        return cells;
+    }
+
+    /** A reference as it has followed its parent, or null if it is as it was written. */
+    static @Nullable Cell followed(Life life, int column) {
+        for (int i = 0; i < life.patches.size(); i++) {
+            if (life.patches.get(i).is(Claim.FOLLOWS) && life.patches.get(i).cell(column) instanceof Cell cell) {
+                return cell;
+            }
+        }
+        return null;
+    }
+
+    void speak() {
+        if (rel.references.isEmpty()) {
+            return;
+        }
+        State item = tables.world.sibling(rel, speaker.key);
+        for (Life child : Lives.asWritten(item, rel)) {
+            Cell[] cells = new Cell[rel.width];
+            for (Table.ForeignKey reference : rel.references) {
+                follow(new Image.Piece(speaker.key, child), reference, cells);
+            }
+            if (Arrays.stream(cells).anyMatch(Objects::nonNull)) {
+                speaker.give(new Given(
+                        speaker.plan.self,
+                        Plan.SCOUT,
+                        speaker.key,
+                        List.of(new Value.Int(rel.index), Value.NULL),
+                        0,
+                        speaker.source(~child.birth.hash()),
+                        Claim.patch(child.birth, Claim.FOLLOWS, cells)));
+            }
+        }
+    }
+
+    private void follow(Image.Piece child, Table.ForeignKey reference, Cell[] cells) {
+        List<Cell> written = new ArrayList<>(1);
+        for (int column : reference.columns()) {
+            if (!(asWritten(child, column) instanceof Cell cell)
+                    || !cell.namesItsParent()
+                    || (!written.isEmpty()
+                            && !cell.parent().equals(written.getFirst().parent()))) {
+                return;
+            }
+            written.add(cell);
+        }
+        boolean mayFollow = reference.onUpdate() == Table.Action.CASCADE
+                || !written.getFirst().value().isReal();
+        if (!mayFollow || !(parent(reference, written) instanceof Image parent)) {
+            return;
+        }
+        for (int i = 0; i < written.size(); i++) {
+            int column = reference.columns().get(i);
+            int name = reference.parentColumns().get(i);
+            if (!isNamed(written.get(i), parent, name)) {
+                Value value = spelled(parent, name, column);
+                boolean isStored = rel.keyPlace[column] >= 0 && value.equals(speaker.key.get(rel.keyPlace[column]));
+                cells[column] = written.get(i)
+                        .with(value, isStored ? Cell.Kind.REPLACED : Cell.Kind.ENTERED)
+                        .needing(parent.winner(name).needs());
+            }
+        }
+    }
+
+    /** Null if it is not for this life to follow: a row under a corrected key does so where it is stored. */
+    private @Nullable Cell asWritten(Image.Piece child, int column) {
+        Life life = child.life();
+        if (rel.keyPlace[column] < 0) {
+            List<Image.Witness> witnesses = life.statements.stream()
+                    .map(statement -> new Image.Witness(child, statement))
+                    .toList();
+            List<Cell> cells = Merge.cell(rel, List.of(child), witnesses, column);
+            return cells.isEmpty() ? null : cells.getFirst();
+        }
+        return life.statements.stream()
+                .filter(statement -> !statement.isOwnUnderACorrectedKey()
+                        && !statement.claim().is(Claim.REKEYED))
+                .findFirst()
+                .map(statement -> CorrectedKey.asWritten(rel, new Image.Witness(child, statement), column))
+                .orElse(null);
+    }
+
+    private boolean isNamed(Cell written, Image parent, int column) {
+        Rel parents = parent.rel();
+        // A code finds its row by itself, if only a round later.
+        if (parents.naming != null && written.value().equals(speaker.plan.codeOf(parents, parent.at(parents.naming)))) {
+            return true;
+        }
+        Value meant = tables.binding.resolve(written.value());
+        return parent.rel().table.columns().get(column).type().fitOrKeep(meant).equals(parent.values()[column]);
+    }
+
+    /** An id that is only bound to a real one may be bound to another later. */
+    private Value spelled(Image parent, int name, int column) {
+        Value value = rel.mayBeUnknown[column] && !parent.winner(name).value().isReal()
+                ? tables.binding.localAt(parent.winner(name).value(), parent.life().left)
+                : parent.values()[name];
+        return rel.table.columns().get(column).type().fitOrKeep(value);
+    }
+
+    /** The parent as it is, or as it was last. Null if it has never had another name here, or is still where the reference leads. */
+    private @Nullable Image parent(Table.ForeignKey reference, List<Cell> written) {
+        Rel parents = speaker.plan.rel(reference.parent());
+        Stamps births = written.getFirst().parent();
+        List<Image.Piece> lives =
+                births.stream().flatMap(birth -> lives(parents, birth)).toList();
+        if (lives.isEmpty() || leadsToIt(parents.access(reference.parentColumns()), reference, written)) {
+            return null;
+        }
+        List<Image.Piece> merged = lives.stream()
+                .filter(piece -> births.size() > 1
+                        && !piece.life().isLive()
+                        && piece.life().births.hasAll(births))
+                .toList();
+        Image.Piece last = latest(merged.isEmpty() ? lives.stream() : merged.stream(), births);
+        if (!last.life().isLive()) {
+            // Of several rows that were one, the last to leave has taken the children along.
+            Claim heir = last.life().statements.getFirst().claim();
+            last = latest(Stream.concat(Stream.of(last), lives(parents, heir.birth())), Stamps.of(heir.birth()));
+        }
+        if (!last.life().isLive() && Sameness.hasMovedOn(tables.world, parents, last.life())) {
+            // Another peer has entered it anew, with the children that it saw.
+            return null;
+        }
+        // Not the merged row: within a transaction that swaps two names, each row is bound to the other for a round.
+        return tables.ghost(parents, last);
+    }
+
+    private boolean leadsToIt(Access access, Table.ForeignKey reference, List<Cell> written) {
+        List<Value> values = Arrays.stream(access.columns())
+                .mapToObj(column -> tables.binding.resolve(
+                        written.get(reference.parentColumns().indexOf(column)).value()))
+                .toList();
+        return tables.find(access, values).stream()
+                .anyMatch(holder -> holder.at(access.columns()).equals(values)
+                        && isOf(holder, written.getFirst().parent()));
+    }
+
+    /** Whether a row is supported by one of these births now. Another that it has only shown with may have gone elsewhere. */
+    static boolean isOf(Image row, Stamps births) {
+        return births.size() > 0
+                && row.witnesses().stream()
+                        .anyMatch(witness -> witness.statement().isOf(births));
+    }
+
+    /** The rows of one birth under all their keys, and its ghosts. */
+    private Stream<Image.Piece> lives(Rel parents, Tau birth) {
+        List<Image.Piece> lives = List.of();
+        for (List<Value> key : tables.world.find(parents.renamed(), List.of(Rel.entryOfBirth(birth)))) {
+            for (Life life : tables.world.state(parents, key).lives(parents)) {
+                lives = life.births.has(birth) && !life.isRekeyed
+                        ? State.plus(lives, new Image.Piece(key, life))
+                        : lives;
+            }
+        }
+        return lives.stream();
+    }
+
+    private static Image.Piece latest(Stream<Image.Piece> lives, Stamps births) {
+        return lives.max(Comparator.comparing((Image.Piece piece) -> piece.life().left)
+                        .thenComparing(
+                                piece -> piece.life().statements.stream().anyMatch(support -> support.isOf(births)))
+                        .thenComparing(piece -> piece.life().since)
+                        .thenComparingInt(piece -> piece.key().hashCode()))
+                .orElseThrow();
+    }
+}
