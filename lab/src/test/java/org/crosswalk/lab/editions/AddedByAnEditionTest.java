@@ -195,6 +195,22 @@ class AddedByAnEditionTest {
         assertThat(story.exams("north")).isEqualTo("SECRET B");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "end of a visit"})
+    void aCorrectedParentWhoseEndItsSourceHoldsGoesWhenThatHoldLifts(String end) {
+        Story story = new Story(VISITING, SOUTH_NORTH)
+                .put("north", "exam", "e1", "A")
+                .put("north", "visit", "e1")
+                .put("south", "note", "e1")
+                .grade("south", "e1", "B")
+                .delete("north", end.equals("delete") ? "exam" : "visit", "e1");
+        String notes = "mapping notes: south.note(id: e) -> west.note(id: e).";
+
+        assertThat(story.apply(VISITING, SOUTH_NORTH, SOUTH_WEST, notes).exams("west"))
+                .isEqualTo("e1 B");
+        assertThat(story.delete("south", "note", "e1").exams("west")).isEmpty();
+    }
+
     @Test
     void oneBadRowHoldsOnlyItsOwnTransaction() {
         Story story = new Story(NORTH_SOUTH)
