@@ -95,6 +95,11 @@ public final class Change {
                 .adopted();
     }
 
+    /** Whether this peer says it for itself, and logs it. Its head is then the number of a table, and not of a mapping's head. */
+    public boolean isAdopted() {
+        return isAdopted;
+    }
+
     public boolean isLateStart() {
         return isAdopted && row.isEmpty();
     }

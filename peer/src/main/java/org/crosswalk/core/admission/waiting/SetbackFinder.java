@@ -44,7 +44,7 @@ final class SetbackFinder {
 
     /** Before a change is stored. */
     void note(PendingWrite write, Row row, Change change) {
-        if (change.kind == Change.COUNT || change.head == Plan.SCOUT || row.rel.isBindings()) {
+        if (change.kind == Change.COUNT || change.head == Plan.SCOUT || change.isAdopted() || row.rel.isBindings()) {
             return;
         }
         if (change.count < 0) {
