@@ -56,6 +56,7 @@ final class StateExpectations {
                         " and ", status.waitingFor().stream().sorted().toList()));
         reports("is (offline|online)", status -> status.offline() ? "offline" : "online");
         reports("counts? (\\d+) placeholders?", Status::placeholders);
+        reports("counts? (\\d+) collisions?", status -> status.collisions().count());
         reports("counts? (\\d+) orphans?", status -> status.orphans().count());
         reports("counts (\\d+) transactions? on one disk only", Status::onOneDisk);
         reports("reports? (a|no) stopped chase", status -> status.stopped().isEmpty() ? "no" : "a");

@@ -14,7 +14,6 @@ import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was entered after a backup or a snapshot is kept, next to what is entered once that has been put back. */
 class TwoHistoriesTest {
@@ -111,23 +110,44 @@ class TwoHistoriesTest {
         assertThat(net.staying()).map(this::exams).containsOnly(List.of("7 1"));
     }
 
-    @Test
-    @ExpectedToFail("the stamp of a clock that was ahead then looks like that of a later edit")
-    void alsoOnceThatTimeHasCome() {
-        commit(insert(1, 5));
-        MemoryStore backup = net.backUp("north");
+    /** A spare that had run beside its original would leave the same log, and there the later stamp is right. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onceThatTimeHasComeOrOnAPlainCopyTheRegradeIsListed(boolean isPlainCopy) {
+        commit(insert(1, 5), insert(2, 5));
+        MemoryStore backup = isPlainCopy ? net.host("north").disk().copy() : net.backUp("north");
         net.host("north").skewClock(Duration.ofHours(1).toMillis());
         commit(update(1, 1, 6));
         net.host("north").skewClock(0);
         net.host("south").kill();
         net.host("north").restore(backup);
         net.start("north");
-        commit(update(1, 1, 9));
+        commit(update(1, 1, 9), update(2, 1, 8));
 
-        net.host("north").skewClock(Duration.ofHours(2).toMillis());
+        net.host("north").skewClock(isPlainCopy ? 0 : Duration.ofHours(2).toMillis());
         net.start("south");
 
-        assertThat(exams("north")).containsExactly("1 9");
+        assertThat(net.staying()).map(this::exams).containsOnly(List.of("1 6", "2 8"));
+        assertThat(net.host("north").engine().status().collisions().rows())
+                .singleElement()
+                .asString()
+                .contains("exam(id = 1)", "old copy");
+    }
+
+    @Test
+    void whatACopyHasOnlyInheritedIsNotListed() {
+        commit(insert(1, 5));
+        net.host("south").kill();
+        commit(update(1, 1, 6));
+        MemoryStore copy = net.host("north").disk().copy();
+        net.start("south");
+        commit(update(1, 1, 7));
+
+        net.host("north").restore(copy);
+        net.start("north");
+
+        assertThat(exams("north")).containsExactly("1 7");
+        assertThat(net.host("north").engine().status().collisions().count()).isZero();
     }
 
     @Test

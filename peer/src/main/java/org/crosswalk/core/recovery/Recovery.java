@@ -70,7 +70,7 @@ public final class Recovery {
     private final Legacy legacy;
     private final LoggedAliases aliases;
     private final Supplier<List<Change>> standIns;
-    private final RepeatedRequests requests;
+    private final RecoveryCollisions collisions;
     private final LogReader log;
     private final Supplies supplies;
     private final EarlierLivesDiff differences;
@@ -107,7 +107,7 @@ public final class Recovery {
             delivery.deposits.noteThatAllIsKept();
             delivery.links.stream().filter(Link::isLaptop).forEach(Link::doNotAwait);
         }
-        requests = new RepeatedRequests(layers.plan(), layers.batch());
+        collisions = new RecoveryCollisions(layers.plan(), layers.batch());
         log = new LogReader(layers.plan(), layers.batch(), meta);
         supplies = new Supplies(layers.plan().self, delivery.links);
         differences = new EarlierLivesDiff(layers.plan(), layers.batch());
@@ -122,7 +122,7 @@ public final class Recovery {
     }
 
     public Status.Rows repeatedRequests() {
-        return requests.status(delivery.wallMs());
+        return collisions.status(delivery.wallMs());
     }
 
     /** The next page of aliases for the log, which is mostly empty. */
@@ -305,7 +305,7 @@ public final class Recovery {
             meta.clock = Math.max(meta.clock, Decoder.ofKey(key).tau().clock());
         });
         lostSources = SetAside.logThoseOfRetired(layers, clock);
-        OvertakenUpdates.repeat(layers, clock);
+        OvertakenUpdates.repeatOrList(layers, clock, collisions);
         MissedEditions.logStarts(layers, clock, legacy.isWholeStore());
         layers.batch()
                 .forEach(
@@ -333,7 +333,7 @@ public final class Recovery {
 
     private Phase replaySome() {
         List<Change> changes = log.next(
-                (id, answer) -> requests.restore(id, answer, delivery.wallMs()),
+                (id, answer) -> collisions.restore(id, answer, delivery.wallMs()),
                 worker::restoreHistory,
                 delivery.outboxes::notePart);
         changes.forEach(openWaves::note);

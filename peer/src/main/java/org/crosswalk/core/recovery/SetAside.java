@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.crosswalk.core.delivery.Link;
 import org.crosswalk.core.lineage.DiskState;
@@ -31,23 +32,15 @@ import org.crosswalk.model.value.Tau;
 public final class SetAside {
     private static final int ROWS_OF_A_PAGE = 1_000;
 
+    private static final byte[] MAY_BE_OF_LOST_DISK = {1};
+
     private SetAside() {}
 
     /** Before a recovery's first wipe. */
     public static void allEvents(Plan plan, Replay replay, Store store) {
         Wipe.clear(store, Space.SET_ASIDE);
         Batch batch = new Batch(store);
-        batch.scan(
-                Space.LOG.key(),
-                Space.LOG.key().tau(DiskState.lastOfBackup(batch).next()),
-                (key, _) -> {
-                    Tau stamp = Decoder.ofKey(key).tau();
-                    if (DiskState.isRestored(batch) && stamp.isOfRestoredPeer()) {
-                        batch.put(ownKey().tau(stamp), Batch.NOTHING);
-                    }
-                    return stamp.isOfRestoredPeer();
-                });
-        forgetUnsafeStarts(batch);
+        noteUnsafeEntries(batch);
         batch.commit();
         long pages = 0;
         for (Rel rel : plan.rels) {
@@ -63,17 +56,25 @@ public final class SetAside {
         }
     }
 
-    /** Only the lost disk's word counts on when an edition began. If such an entry is one of that disk's, its keeper gives it back. */
-    private static void forgetUnsafeStarts(Batch batch) {
-        List<Tau> stamps = new ArrayList<>();
+    /**
+     * Notes those that no neighbour is known to have. One that says when an edition began is forgotten instead, since only the lost disk's word
+     * counts on that. If it is that disk's, its keeper gives it back.
+     */
+    private static void noteUnsafeEntries(Batch batch) {
+        List<Tau> starts = new ArrayList<>();
         batch.scan(Space.LOG.key(), Space.LOG.key().tau(new Meta(batch).lastSafe.next()), (key, entry) -> {
             Tau stamp = Decoder.ofKey(key).tau();
             if (LogReader.hasOnlyStarts(stamp, entry)) {
-                stamps.add(stamp);
+                starts.add(stamp);
+            } else {
+                boolean isSinceRestore = DiskState.isRestored(batch)
+                        && stamp.isAfter(DiskState.lastOfBackup(batch))
+                        && stamp.isOfRestoredPeer();
+                batch.put(ownKey().tau(stamp), isSinceRestore ? Batch.NOTHING : MAY_BE_OF_LOST_DISK);
             }
             return true;
         });
-        for (Tau stamp : stamps) {
+        for (Tau stamp : starts) {
             batch.delete(Space.LOG.key().tau(stamp));
             batch.put(startKey(), new Encoder().tau(stamp));
         }
@@ -94,8 +95,21 @@ public final class SetAside {
 
     /** Those of the transactions that were committed on the old copy since it was restored. */
     static NavigableSet<Tau> ownStamps(Batch batch) {
+        return stamps(batch, note -> note.length == 0);
+    }
+
+    /** Those of the old copy's transactions that no neighbour was known to have. */
+    static NavigableSet<Tau> unsafeStamps(Batch batch) {
+        return stamps(batch, _ -> true);
+    }
+
+    private static NavigableSet<Tau> stamps(Batch batch, Predicate<byte[]> isWanted) {
         NavigableSet<Tau> stamps = new TreeSet<>();
-        batch.forEach(ownKey(), (key, _) -> stamps.add(new Decoder(key, ownKey().size()).tau()));
+        batch.forEach(ownKey(), (key, note) -> {
+            if (isWanted.test(note)) {
+                stamps.add(new Decoder(key, ownKey().size()).tau());
+            }
+        });
         return stamps;
     }
 

@@ -13,10 +13,10 @@ import org.crosswalk.model.api.Status;
 import org.crosswalk.model.value.Tau;
 
 /**
- * The requests that were committed twice, because an old copy of this peer took them again before it had its log back. Each keeps its
- * first answer. Both transactions were acknowledged, so a person has to decide about the second.
+ * Where an old copy of this peer, before it had its log back, has clashed with the lost disk: it has committed a request again, which keeps
+ * its first answer, or has entered a value that loses to one of that disk. Both were acknowledged, so a person has to decide.
  */
-final class RepeatedRequests {
+final class RecoveryCollisions {
     private record Repeat(long foundAtMs, String words) {}
 
     /** As long as a client may count on its id. */
@@ -26,10 +26,10 @@ final class RepeatedRequests {
 
     private final Plan plan;
     private final Batch batch;
-    /** By the second transaction. */
+    /** By the transaction that is in doubt. */
     private final NavigableMap<Tau, Repeat> repeats = new TreeMap<>();
 
-    RepeatedRequests(Plan plan, Batch batch) {
+    RecoveryCollisions(Plan plan, Batch batch) {
         this.plan = plan;
         this.batch = batch;
         batch.forEach(Space.REPEAT.key(), (key, value) -> {
@@ -45,10 +45,16 @@ final class RepeatedRequests {
         Tau first = batch.get(key) instanceof byte[] known ? new Decoder(known).tau() : Tau.NEVER;
         if (stamp.isBefore(first)) {
             batch.put(key, answer);
-        } else if (stamp.isAfter(first) && !repeats.containsKey(stamp)) {
+        } else if (stamp.isAfter(first)) {
             String words = "the rows of request '%s', which was committed as %s and after a restore again as %s"
                     .formatted(id, plan.name(first), plan.name(stamp));
-            repeats.put(stamp, new Repeat(wallMs, words));
+            note(stamp, words, wallMs);
+        }
+    }
+
+    /** A transaction is listed once. */
+    void note(Tau stamp, String words, long wallMs) {
+        if (repeats.putIfAbsent(stamp, new Repeat(wallMs, words)) == null) {
             batch.put(
                     Space.REPEAT.key().tau(stamp), new Encoder().signed(wallMs).text(words));
         }
