@@ -17,4 +17,6 @@ It is not frozen while the difference may hold an edit that was still to be sent
 
 A source that first hears of the drop while it recovers from a lost disk has nothing to freeze. Its target then logs the leftovers instead (`UnfrozenRows`), in the tables to which only kept mappings lead from there.
 
-**Open.** In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.
+**Refused.** `apply` makes no such change while the source of a kept mapping that it bears on is not ready (`KeptSources`). Two cures were left on paper. The source could log all that it has sent as soon as the rows are kept, which doubles that mapping's history and still misses a disk that is lost before then. The target could tell events apart by the table that they came from, which fails for two filters of one table.
+
+**Open.** The disk can be lost between `apply` and the source's taking the edition. In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.

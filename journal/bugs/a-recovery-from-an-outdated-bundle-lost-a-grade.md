@@ -17,4 +17,4 @@ Starting over as soon as the edition comes would be simpler, but a working campu
 
 **Open.** If no neighbour that the bundle knows has heard of the edition, the peer is ready without that grade until it has the edition and meets the laptop. By reading: the second part also misses an edition whose stamp, by a fast clock that none of those neighbours has seen, is after the recovery's.
 
-**Test.** `OutdatedBundleTest`, in which `itIsNotReadyWithoutAGradeThatOnlyTheMissedNeighbourKeeps` is expected to fail.
+**Test.** `OutdatedBundleTest`. The first open case is [a limit](../what-an-operator-cannot-be-spared.md#an-outdated-bundle).

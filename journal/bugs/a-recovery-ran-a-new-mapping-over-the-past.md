@@ -7,6 +7,6 @@
 **Fix.** Each neighbour's hello names the last edition with which it has met the peer outside a recovery. Later ones start after the whole log (`MissedEditions`).
 A neighbour that has lost its disk too, or is not heard, is taken to have had the editions whose mappings concern it.
 
-**Still open.** If that is the new target, nobody knows whether the mapping has run, and the stamps decide. To start it late all the same could lose the corrections that the target has made.
+If that is the new target, nobody knew whether the mapping had run. Since format 15 [the log says so](../when-a-mapping-begins.md), and the neighbours are asked only about earlier editions.
 
-**Test.** In `AddedByAnEditionTest`, `norIfItLosesItsDiskBeforeItHasTheEdition`, `norIfANeighbourLosesItsDiskToo` and `norIfItsRecoveryIsInterrupted`. `norIfTheTargetLosesItsDiskToo` is expected to fail.
+**Test.** In `AddedByAnEditionTest`, `norIfItLosesItsDiskBeforeItHasTheEdition`, `norIfANeighbourLosesItsDiskToo` and `norIfItsRecoveryIsInterrupted`. Also `norIfTheTargetLosesItsDiskToo`.

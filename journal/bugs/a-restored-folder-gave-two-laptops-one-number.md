@@ -12,4 +12,4 @@
 
 **Open.** If no peer with the lost edition answers, the line still forks. The folder cannot tell that from a change while peers are away, which must work. Two neighbours on different lines notice it at their hello, and exchange nothing (`TwoLinesTest`). Across a campus that has neither edition, the name on a laptop's page gives it away, and the link stops in the same way.
 
-**Test.** `OutdatedFoldersTest.theCopyMakesNoEditionUntilItIsUpToDate`. `theCopyMakesNoEditionWhileThePeersThatKnowBetterAreAway` is expected to fail.
+**Test.** `OutdatedFoldersTest.theCopyMakesNoEditionUntilItIsUpToDate`. `aChangeThatItMakesWhileThoseAreAwayIsNamedAtBothEndsOfTheLink` has the fork.

@@ -8,7 +8,6 @@ import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North feeds south, gains a neighbour, loses its disk, and starts from a bundle that is older than that neighbour. */
 class OutdatedBundleTest {
@@ -65,17 +64,6 @@ class OutdatedBundleTest {
         startFromTheSpare().put("north", "exam", "e1", "B");
 
         assertAllShow("ada", "e0 A, e1 B");
-    }
-
-    @Test
-    @ExpectedToFail("none of the neighbours that it knows has heard of the edition")
-    void itIsNotReadyWithoutAGradeThatOnlyTheMissedNeighbourKeeps() {
-        story.offline("south");
-        gain("ada").put("north", "exam", "e1", "B");
-
-        startFromTheSpare();
-
-        assertThat(story.status("north").state()).isEqualTo("recovering");
     }
 
     private Story gain(String neighbour) {

@@ -20,7 +20,6 @@ import org.crosswalk.host.definition.Sources;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North feeds south. A copy of their folder lacks the edition that gave north a table. */
 @Timeout(180)
@@ -79,10 +78,17 @@ class OutdatedFoldersTest {
         }
     }
 
+    /** The copy cannot be told from a folder that is up to date, whose change must be made while peers are away. */
     @Test
-    @ExpectedToFail("only a peer that answers can tell a folder of the editions that it has lost")
-    void theCopyMakesNoEditionWhileThePeersThatKnowBetterAreAway() {
-        assertThatThrownBy(() -> addTable(old, "south")).hasMessageContaining("nothing was changed");
+    void aChangeThatItMakesWhileThoseAreAwayIsNamedAtBothEndsOfTheLink() throws Exception {
+        addTable(old, "south");
+
+        try (var _ = start(old, "south", "south");
+                var _ = start(folder, "north", "north")) {
+            PeerClient south = PeerClient.of(old, new Applied(old).network().peer("south"));
+            await("north says so", () -> north().status().ahead().equals(List.of("south")));
+            await("south says so", () -> south.status().ahead().equals(List.of("north")));
+        }
     }
 
     private boolean hasTheRoom() {
