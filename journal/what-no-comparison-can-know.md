@@ -8,7 +8,9 @@ In each of these pairs, two histories leave `attach` the same input, and call fo
 | Detached. (1, L101, 6) has become (1, A200, 6) | The code is corrected | A reload drops L101, and gives its id to A200 | Held, until the administrator says which | `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated`, `AttachedAgainTest` |
 | Detached. (3, Cy) has become (3, New), and its origin has deleted it | Cy's name is corrected | Cy is deleted here too, and New is entered | A new row if most values differ; otherwise listed as orphaned | `AttachedAgainTest` |
 | No log. (S1, Ann) has become (S1, Bob) | The name is corrected | Ann is deleted, and Bob is entered | `attach` stops if he has a new id, or if the peer has an edit or a child of hers that the database lacks. Otherwise they are one row, as any two with one key are | `AttachedWithoutTheLogTest` |
-| No log. (S1, Ann) has become (S7, Anne), and there is no id | Both are corrected | Ann is deleted, and Anne is entered | Two rows | none |
+| No log. (S1, Ann) has become (S7, Anne), and there is no id | Both are corrected | Ann is deleted, and Anne is entered | `attach` stops if the peer has an edit or a child of hers that the database lacks. Otherwise they are two rows | `AttachedWithoutTheLogTest` |
+
+A second reader agreed that the tables are the same in each pair, and named two things that this does not excuse. An edit that has not reached the peer, as on an offline laptop, stops nothing, and stays with the old name. And that most values differ is a guess, though neither of its outcomes updates a row.
 
 An update across partitions was in this table, until [a trigger told the log](postgres-beside-other-tools.md#an-update-across-partitions).
 

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.HashSet;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -129,8 +130,9 @@ final class Capture implements Lane {
         if (source == Outbox.Source.FIRST_COPY) {
             differences.inSmallParts();
         } else if (!consents.contains(Consent.PAIR_BY_NAMES)) {
-            differences.checkedBy(
-                    (shared, pairs) -> new DoubtfulPairs(outbox, peer, trail, shared, pairs).requireNone());
+            Set<RowKey> leftToTheSteps = new HashSet<>();
+differences.checkedBy(
+                    (shared, pairs) -> new DoubtfulPairs(outbox, peer, trail, leftToTheSteps, shared, pairs).requireNone());
         }
         int parts = differences.read("Reading PostgreSQL", reporter);
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.

@@ -28,7 +28,8 @@ final class DoubtfulPairs {
     private static final String PAIRS = """
             WITH p AS MATERIALIZED (SELECT %1$s, v%2$d IS NOT NULL AS has_old, t%2$d IS NOT NULL AS has_new,
               ROW(%1$s)::text AS old_key, ROW(%3$s)::text AS new_key, ROW(%4$s)::text AS old_name, ROW(%5$s)::text AS new_name,
-              ROW(%6$s)::text AS old_sign, ROW(%7$s)::text AS new_sign, array_to_string(ARRAY[%8$s]::text[], '') <> '' AS had_text
+              ROW(%6$s)::text AS old_sign, ROW(%7$s)::text AS new_sign, array_to_string(ARRAY[%8$s]::text[], '') <> '' AS had_text,
+              ARRAY[%10$s]::text[] AS old_values, ARRAY[%11$s]::text[] AS new_values
               FROM %9$s p WHERE NOT by_trail)
             """;
 
@@ -40,18 +41,28 @@ final class DoubtfulPairs {
               AND NOT EXISTS (SELECT FROM (SELECT ROW(%s)::text AS sign FROM %s GROUP BY 1 HAVING count(*) > 1) r WHERE sign = a.old_sign)
             ORDER BY a.old_name""";
 
+    /** After a reload that no log tells of, the row with her name has more of her values than the one with her id. */
     private static final String ID_UNDER_A_NEW_NAME = """
             SELECT a.*, format('has the id of %s under %s', a.old_name, b.new_name) AS doubt FROM p a JOIN p b ON b.new_key = a.old_key
             WHERE a.has_old AND NOT b.has_old AND a.old_name <> b.new_name
-              AND NOT (a.has_new AND a.new_sign = a.old_sign) ORDER BY a.old_name""";
+              AND NOT (a.has_new AND (a.new_sign = a.old_sign OR (SELECT count(*) FILTER (WHERE old = by_name) > count(*) FILTER (WHERE old = by_id)
+                FROM unnest(a.old_values, a.new_values, b.new_values) u (old, by_name, by_id))))
+            ORDER BY a.old_name""";
 
-    private static final String NO_TEXT_LEFT = """
-            SELECT %s, %s FROM %s p WHERE NOT by_trail AND t%d IS NOT NULL
-              AND NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%s], ARRAY[%s]) u (old, new) WHERE old <> '')""";
+    /** The rows that have kept their names and none of their texts, and those that have gone while others have come. */
+    private static final String PERHAPS_REPLACED = """
+            SELECT %1$s, %2$s FROM %3$s p WHERE NOT by_trail AND CASE
+              WHEN t%4$d IS NULL THEN EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
+              ELSE NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%5$s]::text[], ARRAY[%6$s]::text[]) u (old, new) WHERE old <> '')
+              END""";
 
     private final Outbox outbox;
     private final Session session;
     private final PeerRows peer;
+    
+    /** Of this table and those before it, the doubtful rows of a restored database, and their children. The peer's steps will pair them. */
+    private final Set<RowKey> leftToTheSteps;
+
     private final SharedTable shared;
     private final String pairs;
     private final List<Integer> name;
@@ -73,7 +84,8 @@ final class DoubtfulPairs {
     private final Set<RowKey> doubted = new HashSet<>();
 
     /** @param pairs see {@link Pairing#pairs} */
-    DoubtfulPairs(Outbox outbox, PeerRows peer, KeyTrail trail, SharedTable shared, String pairs) {
+    DoubtfulPairs(Outbox outbox, PeerRows peer, KeyTrail trail, Set<RowKey> leftToTheSteps, SharedTable shared, String pairs) {
+this.leftToTheSteps = leftToTheSteps;
         this.outbox = outbox;
         this.peer = peer;
         this.shared = shared;
@@ -111,8 +123,8 @@ final class DoubtfulPairs {
         if (keepsItsIds) {
             find(rest, ID_UNDER_A_NEW_NAME);
         }
-        if (!texts.isEmpty() && mayHaveLostRows) {
-            findStrangers();
+        if (mayHaveLostRows) {
+findReplaced();
         }
         if (firstDoubt != null) {
             throw new IllegalArgumentException("""
@@ -136,8 +148,8 @@ final class DoubtfulPairs {
                 each(sign, i -> "v" + i),
                 each(sign, i -> "t" + i),
                 each(sign.stream().filter(texts::contains).toList(), i -> "v" + i + "::text"),
-                pairs);
-        try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
+                pairs, each(sign, i -> "v" + i + "::text"), each(sign, i -> "t" + i + "::text"));
+try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
             while (rows.next()) {
                 List<Value> key = new ArrayList<>();
                 for (int column : shared.key()) {
@@ -149,11 +161,11 @@ final class DoubtfulPairs {
     }
 
     /**
-     * The rows that have kept their names and none of their texts. That is also how a correction of the only text looks. So it counts only
-     * beside a new id, or where the peer has something for the row that the database has not seen.
+     * Ordinary work looks like that too. So it counts only beside a new id, or where the peer has something for the row that the database has
+     * not seen.
      */
-    private void findStrangers() throws SQLException, IOException {
-        try (ResultSet rows = session.open(NO_TEXT_LEFT.formatted(
+    private void findReplaced() throws SQLException, IOException {
+        try (ResultSet rows = session.open(PERHAPS_REPLACED.formatted(
                 each(shared.all(), i -> "v" + i),
                 each(shared.all(), i -> "t" + i),
                 pairs,
@@ -170,11 +182,12 @@ final class DoubtfulPairs {
                 }
                 Set<RowKey> unseen = withUnseenEdits(Lists.transform(some, RowChange::key));
                 for (RowChange pair : some) {
-                    if ((pair.isMove() && keepsItsIds) || unseen.contains(pair.key())) {
+                    if (!Collections.disjoint(leftToTheSteps, pair.with(null, pair.before()).newParents())) {
+                        leftToTheSteps.add(pair.key());
+                    } else if ((pair.isMove() && keepsItsIds) || unseen.contains(pair.key())) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
-                        doubt(
-                                pair.key(),
-                                "has none of the texts that " + shared.table().describe(name, itsName) + " had");
+                        String row = shared.table().describe(name, itsName);
+                        doubt(pair.key(), pair.after() == null ? "has new rows, and lacks " + row + ", which has been edited elsewhere" : "has none of the texts that " + row + " had");
                     }
                 }
             }
@@ -208,7 +221,9 @@ final class DoubtfulPairs {
     }
 
     private void doubt(RowKey key, String words) throws SQLException, IOException {
-        if (!hasForgottenChanges(key) && doubted.add(key) && firstDoubt == null) {
+        if (hasForgottenChanges(key)) {
+            leftToTheSteps.add(key);
+        } else if (doubted.add(key) && firstDoubt == null) {
             firstDoubt = words;
         }
     }
