@@ -67,7 +67,8 @@ final class Arrivals {
     }
 
     /** Each commit in the base must have been sent or held. Tells whether PostgreSQL has all now. */
-    boolean write(Watchdog watchdog, Reporter reporter) throws SQLException, IOException, InterruptedException {
+    boolean write(WatchedConnections connections, Reporter reporter)
+            throws SQLException, IOException, InterruptedException {
         try {
             settle(List.copyOf(lanes.inbox.waiting().keySet()));
             if (writer.hasTakenCommits()) {
@@ -76,7 +77,7 @@ final class Arrivals {
             if (feed.isOpen()) {
                 follow();
             } else {
-                compareAll(watchdog, reporter);
+                compareAll(connections, reporter);
             }
             if (lanes.heldArrivals.isDue()) {
                 placeholders.fill(lanes.heldArrivals.all().list());
@@ -210,7 +211,7 @@ final class Arrivals {
     }
 
     /** The tables are copied one after another, and the steps since the start make one state of them. */
-    private void compareAll(Watchdog watchdog, Reporter reporter)
+    private void compareAll(WatchedConnections connections, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
         session.run("UPDATE crosswalk.state SET event = NULL");
         lanes.heldArrivals.clear();
@@ -226,7 +227,7 @@ final class Arrivals {
         long heard = Outbox.numberOf(
                 PeerWriter.commitNothing(remote, UUID.randomUUID().toString()));
         feed.open(remote.client().lastEventId());
-        try (Session other = new Session(watchdog)) {
+        try (Session other = new Session(connections)) {
             PeerCopy copy = new PeerCopy(other, installation, rows);
             for (SharedTable shared : installation.tables().values()) {
                 rows.scan(shared, "Reading the peer's", reporter, some -> copy.add(shared, some));

@@ -53,8 +53,8 @@ public record Attachment(
     /** Removes all that {@code attach} keeps in the database. The rows stay at both sides. */
     public void detach() throws IOException {
         RemoteTables remote = readFolder();
-        try (Watchdog watchdog = new Watchdog(database);
-                Session session = new Session(watchdog)) {
+        try (WatchedConnections connections = new WatchedConnections(database);
+                Session session = new Session(connections)) {
             Installation.remove(session, remote.peer());
         } catch (SQLException e) {
             throw new IOException(database + ": " + e.getMessage(), e);
@@ -76,9 +76,9 @@ public record Attachment(
     private void connect(Reporter reporter) throws SQLException, IOException, InterruptedException {
         Network defined = NetworkReader.read(network);
         RemoteTables remote = remote(defined);
-        try (Watchdog watchdog = new Watchdog(database);
-                Session session = new Session(watchdog);
-                Session marker = new Session(watchdog)) {
+        try (WatchedConnections connections = new WatchedConnections(database);
+                Session session = new Session(connections);
+                Session marker = new Session(connections)) {
             Installation installation = Installation.open(
                     session,
                     remote.peer(),
@@ -91,12 +91,12 @@ public record Attachment(
                 progress.note(
                         "Set max_slot_wal_keep_size, or PostgreSQL's log grows without end while attach is stopped.");
             }
-            try (Slot slot = new Slot(watchdog, installation, marker)) {
+            try (Slot slot = new Slot(connections, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);
                 exchange(
                         remote,
-                        watchdog,
+                        connections,
                         outbox,
                         new Capture(outbox, marker, slot, new PeerRows(remote), consents),
                         reporter);
@@ -116,7 +116,8 @@ public record Attachment(
         }
     }
 
-    private void exchange(RemoteTables remote, Watchdog watchdog, Outbox outbox, Capture capture, Reporter reporter)
+    private void exchange(
+            RemoteTables remote, WatchedConnections connections, Outbox outbox, Capture capture, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
         Session session = outbox.session();
         Installation installation = outbox.installation();
@@ -148,7 +149,7 @@ public record Attachment(
                 feed.requireUnbroken();
                 sender.send();
                 reporter.sentUntil(start);
-                if (arrivals.write(watchdog, reporter)) {
+                if (arrivals.write(connections, reporter)) {
                     reporter.arrivedUntil(start);
                     if (!wasEqual) {
                         progress.note("Attached: " + database + " and "

@@ -1,10 +1,10 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.HashSet;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,8 +131,8 @@ final class Capture implements Lane {
             differences.inSmallParts();
         } else if (!consents.contains(Consent.PAIR_BY_NAMES)) {
             Set<RowKey> leftToTheSteps = new HashSet<>();
-differences.checkedBy(
-                    (shared, pairs) -> new DoubtfulPairs(outbox, peer, trail, leftToTheSteps, shared, pairs).requireNone());
+            differences.checkedBy((shared, pairs) ->
+                    new DoubtfulPairs(outbox, peer, trail, leftToTheSteps, shared, pairs).requireNone());
         }
         int parts = differences.read("Reading PostgreSQL", reporter);
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.

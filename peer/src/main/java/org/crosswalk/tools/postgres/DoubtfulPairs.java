@@ -59,7 +59,7 @@ final class DoubtfulPairs {
     private final Outbox outbox;
     private final Session session;
     private final PeerRows peer;
-    
+
     /** Of this table and those before it, the doubtful rows of a restored database, and their children. The peer's steps will pair them. */
     private final Set<RowKey> leftToTheSteps;
 
@@ -84,8 +84,14 @@ final class DoubtfulPairs {
     private final Set<RowKey> doubted = new HashSet<>();
 
     /** @param pairs see {@link Pairing#pairs} */
-    DoubtfulPairs(Outbox outbox, PeerRows peer, KeyTrail trail, Set<RowKey> leftToTheSteps, SharedTable shared, String pairs) {
-this.leftToTheSteps = leftToTheSteps;
+    DoubtfulPairs(
+            Outbox outbox,
+            PeerRows peer,
+            KeyTrail trail,
+            Set<RowKey> leftToTheSteps,
+            SharedTable shared,
+            String pairs) {
+        this.leftToTheSteps = leftToTheSteps;
         this.outbox = outbox;
         this.peer = peer;
         this.shared = shared;
@@ -124,7 +130,7 @@ this.leftToTheSteps = leftToTheSteps;
             find(rest, ID_UNDER_A_NEW_NAME);
         }
         if (mayHaveLostRows) {
-findReplaced();
+            findReplaced();
         }
         if (firstDoubt != null) {
             throw new IllegalArgumentException("""
@@ -148,8 +154,10 @@ findReplaced();
                 each(sign, i -> "v" + i),
                 each(sign, i -> "t" + i),
                 each(sign.stream().filter(texts::contains).toList(), i -> "v" + i + "::text"),
-                pairs, each(sign, i -> "v" + i + "::text"), each(sign, i -> "t" + i + "::text"));
-try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
+                pairs,
+                each(sign, i -> "v" + i + "::text"),
+                each(sign, i -> "t" + i + "::text"));
+        try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
             while (rows.next()) {
                 List<Value> key = new ArrayList<>();
                 for (int column : shared.key()) {
@@ -182,12 +190,17 @@ try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query)
                 }
                 Set<RowKey> unseen = withUnseenEdits(Lists.transform(some, RowChange::key));
                 for (RowChange pair : some) {
-                    if (!Collections.disjoint(leftToTheSteps, pair.with(null, pair.before()).newParents())) {
+                    if (!Collections.disjoint(
+                            leftToTheSteps, pair.with(null, pair.before()).newParents())) {
                         leftToTheSteps.add(pair.key());
                     } else if ((pair.isMove() && keepsItsIds) || unseen.contains(pair.key())) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
                         String row = shared.table().describe(name, itsName);
-                        doubt(pair.key(), pair.after() == null ? "has new rows, and lacks " + row + ", which has been edited elsewhere" : "has none of the texts that " + row + " had");
+                        doubt(
+                                pair.key(),
+                                pair.after() == null
+                                        ? "has new rows, and lacks " + row + ", which has been edited elsewhere"
+                                        : "has none of the texts that " + row + " had");
                     }
                 }
             }

@@ -57,10 +57,10 @@ final class Session implements AutoCloseable {
     private final boolean isUnicode;
     private final String zone;
 
-    Session(Watchdog watchdog) throws SQLException {
-        connection = watchdog.connect(Map.of("binaryTransfer", "false", "prepareThreshold", "0"));
+    Session(WatchedConnections connections) throws SQLException {
+        connection = connections.connect(Map.of("binaryTransfer", "false", "prepareThreshold", "0"));
         try {
-            zone = ServerZone.of(watchdog.database());
+            zone = ServerZone.of(connections.database());
         } catch (SQLException e) {
             connection.close();
             throw e;

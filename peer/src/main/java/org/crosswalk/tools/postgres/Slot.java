@@ -85,7 +85,7 @@ final class Slot implements AutoCloseable {
     private record Relation(SharedTable shared, List<Integer> positions, boolean tellsKeys) {}
 
     private final Installation installation;
-    private final Watchdog watchdog;
+    private final WatchedConnections connections;
     private final Session marker;
     private final Map<Integer, Relation> relations = new HashMap<>();
     private final Stopwatch unread = Stopwatch.createStarted();
@@ -96,14 +96,14 @@ final class Slot implements AutoCloseable {
     private double weight;
 
     /** @param marker a session that it may commit */
-    Slot(Watchdog watchdog, Installation installation, Session marker) {
-        this.watchdog = watchdog;
+    Slot(WatchedConnections connections, Installation installation, Session marker) {
+        this.connections = connections;
         this.installation = installation;
         this.marker = marker;
     }
 
     private Connection connect() throws SQLException {
-        connection = watchdog.connect(Map.of(
+        connection = connections.connect(Map.of(
                 "replication",
                 "database",
                 "assumeMinServerVersion",

@@ -133,14 +133,19 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     void norAreTheyDroppedWhereNothingTellsOfIt() throws Exception {
         attachAfter(LOSE_THE_LOG + "UPDATE # SET number = 'S7', name = 'Anne'");
 
-        takeBackAndRepeat("which has been edited elsewhere", "UPDATE # SET number = 'S1', name = 'Ann'", "UPDATE # SET number = 'S7', name = 'Anne'");
+        takeBackAndRepeat(
+                "which has been edited elsewhere",
+                "UPDATE # SET number = 'S1', name = 'Ann'",
+                "UPDATE # SET number = 'S7', name = 'Anne'");
         awaitAtBoth(people(), "S7|Anne|remark");
     }
 
     @Test
     void norDoesAReloadThatGivesHerIdToANewRow() throws Exception {
         table = "student";
-        attachAfter(LOSE_THE_LOG + "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name, by_north) VALUES ('S2', 'Bob', NULL), ('S1', 'Ann', 'late')");
+        attachAfter(
+                LOSE_THE_LOG
+                        + "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name, by_north) VALUES ('S2', 'Bob', NULL), ('S1', 'Ann', 'late')");
 
         awaitAtBoth(people(), "S1|Ann|remark", "S2|Bob|");
     }

@@ -20,7 +20,7 @@ import org.postgresql.util.PSQLException;
  * Gives up connections that have gone silent, as behind a firewall that has forgotten them. No time-out can do that, since a comparison is
  * silent for long too. So while a thread waits in the driver, a new connection asks whether the server is still working for it.
  */
-final class Watchdog implements AutoCloseable {
+final class WatchedConnections implements AutoCloseable {
     private static final Duration SILENCE = Duration.ofSeconds(20);
     private static final String SECONDS_TO_ANSWER = "10";
 
@@ -41,7 +41,7 @@ final class Watchdog implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     /** For the thread that calls this. */
-    Watchdog(Database database) {
+    WatchedConnections(Database database) {
         this.database = database;
         var _ = timer.scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
     }
@@ -56,7 +56,7 @@ final class Watchdog implements AutoCloseable {
                 .putAll(driverOptions)
                 .put("socketTimeout", String.valueOf(SILENCE.toSeconds()))
                 .buildOrThrow());
-        processes.keySet().removeIf(Watchdog::isClosed);
+        processes.keySet().removeIf(WatchedConnections::isClosed);
         processes.put(connection, connection.unwrap(PGConnection.class).getBackendPID());
         connection.setNetworkTimeout(Runnable::run, 0);
         return connection;
