@@ -65,7 +65,7 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                 .toList();
         plainColumns()
                 .filter(column -> between.stream()
-                        .anyMatch(event -> event.kind == State.EDIT
+                        .anyMatch(event -> (event.kind == State.EDIT || (event.kind == State.START && event.source == State.OWN))
                                 && event.txn.equals(update)
                                 && event.body.cell(column) != null))
                 .forEach(column -> between.stream()
