@@ -30,9 +30,14 @@ class JudgesTest {
     }
 
     @Test
-    @ExpectedToFail("a row that an equality has made keeps that equality alive")
     void anEqualityDoesNotSupportItselfByARecursion() {
-        findsNothing("chase --seed 90210 --seeds 1 --invent --keys --uniques");
+        findsNothing("chase --seed 90210 --seeds 1 --invent --keys --uniques --sequential");
+        findsNothing("chase --seed 710162 --seeds 1 --invent --keys --uniques");
+    }
+
+    @Test
+    @ExpectedToFail("an equality ends the match that is its reason, and the two take turns until the chase is stopped")
+    void anEqualityKeepsItsOwnReason() {
         findsNothing("chase --seed 71732 --seeds 1 --invent --keys --uniques");
     }
 

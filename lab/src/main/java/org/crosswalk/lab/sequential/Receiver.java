@@ -28,6 +28,9 @@ public final class Receiver {
     /** After each transaction that has told it anything. The last are those of now. */
     private final NavigableMap<Tau, Map<Item, State>> past = new TreeMap<>(Map.of(Tau.NONE, Map.of()));
 
+    /** As they were before the last round that has told it anything. */
+    private Map<Item, State> beforeLastRound = Map.of();
+
     private final List<List<Input>> rounds = new ArrayList<>();
     /** By source, the matches that say each counted claim. */
     private final Map<Long, Multiset<Object>> matches = new HashMap<>();
@@ -69,8 +72,11 @@ public final class Receiver {
         return before(Tau.NEVER);
     }
 
-    public Snapshot before(Tau txn) {
-        return new Snapshot(this, requireNonNull(past.lowerEntry(txn)).getValue());
+    /** Of the rounds within a transaction, it knows only the present one and those after the last. */
+    public Snapshot before(Tau tau) {
+        boolean isLastRound = !rounds.isEmpty() && rounds.getLast().getFirst().tau().equals(tau);
+        return new Snapshot(
+                this, isLastRound ? beforeLastRound : requireNonNull(past.lowerEntry(tau)).getValue());
     }
 
     /** Takes the inputs of one round. */
@@ -80,6 +86,7 @@ public final class Receiver {
         }
         rounds.add(round);
         Tau txn = round.getFirst().tau().txn();
+        beforeLastRound = new LinkedHashMap<>(past.lastEntry().getValue());
         Map<Item, State> items = past.computeIfAbsent(
                 txn, _ -> new LinkedHashMap<>(past.lastEntry().getValue()));
         Stream.concat(round.stream().filter(input -> !input.isCounted()), count(round).stream())

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps an equality from supporting itself through the rows that it merges. When a placeholder loses one of the reasons why it stands for
  * a value, it stands for nothing until they have been the same for some rounds. All that rested on the equality goes in that time, so the reasons that are left are true.
  *
- * @param seen a hash of the age of its oldest reason in this transaction, or 0. It tells of one that comes and goes within it. Once in doubt: a hash of all its reasons
+ * @param seen a hash of all its reasons, once it is in doubt
  * @param until the round in which it counts again, or 0 if it has not been doubted in this transaction
  */
 record Doubt(int seen, int until) {
@@ -24,24 +24,13 @@ record Doubt(int seen, int until) {
         return Tau.stamp(supports, depth);
     }
 
-    /** {@code before} is the binding as the last transaction left it. */
+    /** {@code before} is the binding as it was a round ago, since a reason may come and go within a transaction. */
     Doubt next(State before, State now, int round) {
-        List<Cell> reasons = reasons(now);
-        if (until != 0) {
-            int all = reasons.hashCode() & SEEN_MASK;
-            return round > until || all == seen ? this : new Doubt(all, round + ROUNDS);
-        } else if (seen == 0 && (reasons.isEmpty() || reasons.equals(reasons(before)))) {
+        if (until == 0 && before.inputs.stream().noneMatch(was -> isWeakened(was, now.statementOf(was.source())))) {
             return this;
         }
-        int oldest = (int) (reasons.stream()
-                                .map(Cell::age)
-                                .reduce(Tau.NEVER, Tau::min)
-                                .hash()
-                        & SEEN_MASK)
-                | 1;
-        boolean hasLost = (seen != 0 && seen != oldest)
-                || before.inputs.stream().anyMatch(was -> isWeakened(was, now.statementOf(was.source())));
-        return hasLost ? new Doubt(reasons.hashCode() & SEEN_MASK, round + ROUNDS) : new Doubt(oldest, 0);
+        int all = reasons(now).hashCode() & SEEN_MASK;
+        return until != 0 && (round > until || all == seen) ? this : new Doubt(all, round + ROUNDS);
     }
 
     private static List<Cell> reasons(State binding) {
@@ -56,6 +45,7 @@ record Doubt(int seen, int until) {
         return before.claim().cell(Binding.FOUND) instanceof Cell was
                 && !(now != null
                         && now.claim().cell(Binding.FOUND) instanceof Cell is
+                        && is.age().isAtMost(was.age())
                         && is.saw().clock() >= was.saw().clock()
                         && is.saw().origin() <= was.saw().origin());
     }
