@@ -105,6 +105,10 @@ public final class Rel {
     @Nullable
     Access renamed;
 
+
+
+    /** Its rows let others through to a peer from which corrections can come back. */
+    public boolean isGuardOnACycle;
     /** A mapping within this peer leads to it. */
     public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */

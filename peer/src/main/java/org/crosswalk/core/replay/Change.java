@@ -141,19 +141,16 @@ public final class Change {
 
     /** This peer says a claim for itself, and logs that, for some rounds of an edition. The start and the end are held with these. */
     public static List<Change> briefly(Row item, Claim claim, Tau from, int rounds, Tau starter, Tau ender) {
+        List<Change> both = between(item, claim, from, claim.ended(false), from.inRound(from.round() + rounds));
+        return List.of(both.getFirst().heldWith(starter), both.getLast().heldWith(ender));
+    }
+
+    /** Likewise from one tau to another. */
+    public static List<Change> between(Row item, Claim claim, Tau from, Claim end, Tau until) {
         int own = claim.hashCode() | 1;
         return Stream.of(
-                        new Change(0, List.of(), item.key, from, own, State.START, claim, -1).heldWith(starter),
-                        new Change(
-                                        0,
-                                        List.of(),
-                                        item.key,
-                                        from.inRound(from.round() + rounds),
-                                        own,
-                                        State.END,
-                                        claim.ended(false),
-                                        -1)
-                                .heldWith(ender))
+                        new Change(0, List.of(), item.key, from, own, State.START, claim, -1),
+                        new Change(0, List.of(), item.key, until, own, State.END, end, -1))
                 .map(change -> change.at(item.rel, OWN_RULES, 0).adopted())
                 .toList();
     }
