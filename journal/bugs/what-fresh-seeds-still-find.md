@@ -13,4 +13,4 @@ No cause below was traced, and no fix was tried. Each test is expected to fail.
 | `simulate` | Two peers pass one code on, and an exam shows under its next owner in spite of a hold | `two-peers-pass-one-code-on` |
 | `simulate` | A peer ends otherwise than in the sequential run | `a-laptop-repeats-exams-of-a-recoded-course` |
 
-The first three also fail on 5f680421.
+The first three also fail on 5f680421. They have since been [traced and closed](../deletes-and-undos.md).

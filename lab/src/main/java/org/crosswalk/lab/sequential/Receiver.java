@@ -74,9 +74,13 @@ public final class Receiver {
 
     /** Of the rounds within a transaction, it knows only the present one and those after the last. */
     public Snapshot before(Tau tau) {
-        boolean isLastRound = !rounds.isEmpty() && rounds.getLast().getFirst().tau().equals(tau);
+        boolean isLastRound =
+                !rounds.isEmpty() && rounds.getLast().getFirst().tau().equals(tau);
         return new Snapshot(
-                this, isLastRound ? beforeLastRound : requireNonNull(past.lowerEntry(tau)).getValue());
+                this,
+                isLastRound
+                        ? beforeLastRound
+                        : requireNonNull(past.lowerEntry(tau)).getValue());
     }
 
     /** Takes the inputs of one round. */

@@ -65,9 +65,10 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                 .toList();
         plainColumns()
                 .filter(column -> between.stream()
-                        .anyMatch(event -> (event.kind == State.EDIT || (event.kind == State.START && event.source == State.OWN))
-                                && event.txn.equals(update)
-                                && event.body.cell(column) != null))
+                        .anyMatch(event ->
+                                (event.kind == State.EDIT || (event.kind == State.START && event.source == State.OWN))
+                                        && event.txn.equals(update)
+                                        && event.body.cell(column) != null))
                 .forEach(column -> between.stream()
                         .filter(event -> event.feed() > 1
                                 && !event.tau.isEdition()

@@ -29,8 +29,7 @@ final class KeptGuards {
             if (change.rel.isGuardOnACycle && change.count > 0 && endsARow(change) && !change.tau.isEdition()) {
                 Row row = core.rows.get(change.rel, core.plan.open(change.row));
                 core.rows.reach(row, change.tau.txn());
-                if (row.state().live(row.rel) != null
-                        && core.replay.isReadByALaterRow(row, change.tau, MOST_READERS)) {
+                if (row.state().live(row.rel) != null && core.replay.isReadByALaterRow(row, change.tau, MOST_READERS)) {
                     ends.merge(row, change, (one, other) -> one.tau.isAfter(other.tau) ? one : other);
                 }
             }
