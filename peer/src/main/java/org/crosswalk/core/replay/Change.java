@@ -175,6 +175,15 @@ public final class Change {
         return logged;
     }
 
+    /** A logged one as it is applied with a wave. Its head in the log is its table, which admission would take for a mapping's. */
+    public Change withoutAHead() {
+        Change applied = new Change(Plan.SCOUT, List.of(), row, tau, source, kind, body, count)
+                .heldWith(txn)
+                .at(rel, feed, edit);
+        applied.isAdopted = isAdopted;
+        return applied;
+    }
+
     /** Itself, or what a keyed edit has passed on. */
     public Stream<Change> asApplied(Plan plan, Rows rows) {
         return rel != plan.keyedEdits
