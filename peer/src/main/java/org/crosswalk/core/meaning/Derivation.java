@@ -60,9 +60,6 @@ record Derivation(
                 && row.rel().isName(spot.column())
                 && alone(row.rel(), cells) instanceof Image alone) {
             cells = alone.cells().get(spot.column());
-            // Another part's older insert would go back to this one's source as news, and change which of its supports
-            // is the first.
-            row = cells.getFirst().isInsert() ? alone : row;
         }
         // A name is read like a key: whoever repeats it changes nothing in what the row gives.
         if (cells.size() > 1

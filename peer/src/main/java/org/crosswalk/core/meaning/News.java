@@ -247,12 +247,22 @@ final class News {
         return atlas.naming(target.table) instanceof List<Integer> naming && naming.contains(formula.column());
     }
 
-    /** A row that returns only because it has the name of one from there has nothing to say of that name. */
+    /**
+     * A row that returns has nothing to say of the name that it came with, whoever else has inserted that too. It would change which support comes first
+     * there, and so be taken back.
+     */
     private boolean repeatsName(Cell cell, Target.Formula formula) {
         return cell.isInsert()
                 && target.identity.contains(formula.column())
-                && derivation.row(target.anchor).parts().size() > 1
-                && !Derivation.hasBeenThere(target, witness);
+                && (Derivation.hasBeenThere(target, witness)
+                        ? formula.reads().stream().allMatch(this::isAsItCame)
+                        : derivation.row(target.anchor).parts().size() > 1);
+    }
+
+    private boolean isAsItCame(Spot spot) {
+        return spot.atom() == target.anchor
+                && witness.claim().cell(spot.column()) instanceof Cell given
+                && given.value().equals(derivation.read(spot).getFirst().value());
     }
 
     private static boolean wentElsewhere(Cell cell, Address to, Map<Address, Cell> standing) {
