@@ -36,7 +36,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
             if (part.takesEdits() && !staysNamed) {
                 erase.accept(
                         part,
-                        travels && !isOnlyOwn(part.life())
+                        travels && !isOnlyOwn(row)
                                 ? Tau.max(latest, part.life().since())
                                 : Tau.NONE);
                 hideAgain(draft.rel, part, erase);
@@ -54,8 +54,10 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
     }
 
     /** Its copies end with it. Whatever others have entered under its key, its author has not seen. */
-    private static boolean isOnlyOwn(Life life) {
-        return life.births().size() == 1 && life.isOnlyOwn();
+    private static boolean isOnlyOwn(Image row) {
+        return row.witnesses().stream()
+                .map(witness -> witness.part().life())
+                .allMatch(life -> life.births().size() == 1 && life.isOnlyOwn());
     }
 
     /** The later values of a row that was hidden before have shown in this one, and so go with it. */
