@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -27,11 +28,18 @@ final class UndoneCopies {
                 || less(claim.cell(column), column, (_, cell) -> cell.author().equals(undone)) != null;
     }
 
-    /** At its neighbour. A support that comes straight from the origin of this transaction has lost that origin's update, and has no later one. */
+    /** As {@link #lessCopies}, for a return that has ended. */
+    static List<Statement> lessCopiesOfEnded(Rel rel, List<Statement> inputs, Tau txn, Claim ended) {
+        Cell[] gone = new Cell[ended.cells().length];
+        Arrays.fill(gone, Cell.GONE);
+        return lessCopies(rel, inputs, txn, ended, ended.withCells(gone));
+    }
+
+    /** At its neighbour. A support or return that comes straight from the origin of this transaction has lost that origin's update, and has no later one. */
     static List<Statement> lessCopies(Rel rel, List<Statement> inputs, Tau txn, Claim support, Claim change) {
         int author = txn.origin();
         List<Statement> left = inputs;
-        for (int c = 0; c < change.cells().length; c++) {
+        for (int c = 0; (support.exists() || support.flags() == 0) && c < change.cells().length; c++) {
             int changed = c;
             if (change.cell(c) != null
                     && wordOf(author, support.cell(c)) instanceof Cell undone
