@@ -7,7 +7,6 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
@@ -36,9 +35,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
             if (part.takesEdits() && !staysNamed) {
                 erase.accept(
                         part,
-                        travels && !isOnlyOwn(row)
-                                ? Tau.max(latest, part.life().since())
-                                : Tau.NONE);
+                        travels && !isOnlyOwn(row) ? Tau.max(latest, part.life().since()) : Tau.NONE);
                 hideAgain(draft.rel, part, erase);
             }
         }

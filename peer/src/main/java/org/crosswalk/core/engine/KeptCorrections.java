@@ -60,7 +60,8 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     static void keep(Core core, List<Change> changes, Arrival arrival, Firing firing) {
         if (!changes.isEmpty()) {
             core.logApart(changes);
-            firing.absorb(core.replay.apply(changes.stream().map(Change::withoutAHead).toList(), arrival));
+            firing.absorb(
+                    core.replay.apply(changes.stream().map(Change::withoutAHead).toList(), arrival));
         }
     }
 

@@ -105,8 +105,6 @@ public final class Rel {
     @Nullable
     Access renamed;
 
-
-
     /** Its rows let others through to a peer from which corrections can come back. */
     public boolean isGuardOnACycle;
     /** A mapping within this peer leads to it. */
