@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.KeptGuard;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -52,29 +53,28 @@ final class KeptGuards {
         Tau now = ends.isEmpty() ? Tau.NONE : core.clock.forEdition();
         ends.forEach((row, end) -> {
             core.rows.reach(row, end.tau.txn());
+            Tau gone = whenGone(row, end.tau);
             if (row.state().live(row.rel) == null
-                    && row.stateAt(end.tau.previous()).live(row.rel) instanceof Life life
-                    && row.stateAt(end.tau).live(row.rel) == null
+                    && gone.isSome()
+                    && row.stateAt(gone.previous()).live(row.rel) instanceof Life life
                     && life.statements().getFirst().claim() instanceof Claim last
                     && last.birth().isSome()) {
-                Claim kept = asDerived(last);
+                Claim kept = KeptGuard.of(last);
                 boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
-                changes.addAll(Change.between(row, kept, end.tau, kept.ended(isDeleted), now));
+                changes.addAll(Change.between(row, kept, gone, kept.ended(isDeleted), now));
             }
         });
         return changes;
     }
 
-    /** An accepted delete ends only own supports. */
-    private static Claim asDerived(Claim support) {
-        return new Claim(
-                support.birth(),
-                support.support(),
-                support.homes(),
-                support.latest(),
-                Math.max(1, support.depth()),
-                support.flags(),
-                support.member(),
-                support.cells());
+    /** The first tau, from one end on and in its transaction, at which no support is left; or 0. The ends of several routes come in any order. */
+    private static Tau whenGone(Row row, Tau end) {
+        return row.events.stream()
+                .map(event -> event.tau)
+                .filter(tau -> tau.isOfSameTxn(end)
+                        && tau.isAtLeast(end)
+                        && row.stateAt(tau).live(row.rel) == null)
+                .findFirst()
+                .orElse(Tau.NONE);
     }
 }
