@@ -69,6 +69,23 @@ public record Log(Network network, Cluster cluster, SortedMap<Tau, byte[]> entri
                 .keySet();
     }
 
+    /** Those with which a peer has kept a guard until it heard of its end. */
+    public static Set<Tau> withKeptGuards(Host host, Cluster cluster) {
+        return withKeptGuards(
+                new Plan(host.network(), host.name(), cluster.networkKey(), host.peerKey()), on(host.disk()));
+    }
+
+    static Set<Tau> withKeptGuards(Plan plan, SortedMap<Tau, byte[]> entries) {
+        return Set.copyOf(Maps.filterEntries(
+                        entries,
+                        entry -> entry.getKey().origin() == plan.self
+                                && Change.readEntry(plan, entry.getKey(), entry.getValue()).stream()
+                                        .anyMatch(change -> change.isBrief()
+                                                && change.kind == State.END
+                                                && !change.tau.isEdition()))
+                .keySet());
+    }
+
     /** By edition, from when a peer has run it. */
     static SortedMap<Tau, Tau> lateStarts(Plan plan, SortedMap<Tau, byte[]> entries) {
         SortedMap<Tau, Tau> starts = new TreeMap<>();

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Given;
 import org.crosswalk.core.meaning.KeyedEdit;
@@ -70,6 +71,9 @@ public final class SequentialRun {
     private final ListMultimap<Voice, Frozen> frozen = LinkedListMultimap.create();
 
     private final NavigableSet<Tau> done = new TreeSet<>();
+    /** The entries with which peers have kept guards. Each changes the past. */
+    private final Set<Tau> keptGuards;
+
     private final Set<Tau> withEdits = new HashSet<>();
     private int cutTransactions;
     private int mostRounds;
@@ -89,13 +93,12 @@ public final class SequentialRun {
         lastOf.forEach((name, network) -> {
             Plan plan = log.plan(network, name);
             peers.put(plan.self, new Receiver(plan));
-            if (!editions.isEmpty()) {
-                takeDecisions(plan, log.entries());
-            }
+            takeDecisions(plan, log.entries());
         });
+        keptGuards = keptGuardsOf(log);
     }
 
-    /** What a peer has logged about editions depends on when it heard of them, and so is input here. */
+    /** What a peer has logged about editions and ended guards depends on when it heard of them, and so is input here. */
     private void takeDecisions(Plan plan, SortedMap<Tau, byte[]> entries) {
         SortedMap<Tau, Tau> starts = Log.lateStarts(plan, entries);
         plan.startLate(starts);
@@ -111,9 +114,18 @@ public final class SequentialRun {
 
     /** Whether the log has all that has been run, and nothing else that is as early, and no edition, after which peers can log something of the past. */
     public boolean isBeginningOf(Log log) {
+        if (!keptGuards.equals(keptGuardsOf(log))) {
+            return false;
+        }
         return (done.isEmpty() && log.editions().size() == editions.size() + 1)
                 || (log.editions().size() == 1
                         && stamps(log).headSet(done.last(), true).equals(done));
+    }
+
+    private Set<Tau> keptGuardsOf(Log log) {
+        return peers.values().stream()
+                .flatMap(peer -> Log.withKeptGuards(peer.plan(), log.entries()).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Runs the rest of such a log. */
@@ -122,8 +134,10 @@ public final class SequentialRun {
             done.add(stamp);
             if (stamp.isEdition()) {
                 run(stamp, new TreeSet<>(peers.keySet()));
+            } else if (log.entries().get(stamp) instanceof byte[] entry) {
+                enter(stamp, entry);
             } else {
-                enter(stamp, requireNonNull(log.entries().get(stamp)));
+                run(stamp, new TreeSet<>());
             }
         }
     }
@@ -144,6 +158,10 @@ public final class SequentialRun {
                 .orElseThrow();
     }
 
+    public boolean keepsGuards(Tau stamp) {
+        return keptGuards.contains(stamp);
+    }
+
     public boolean hasEdits(Tau stamp) {
         return withEdits.contains(stamp);
     }
@@ -158,8 +176,11 @@ public final class SequentialRun {
     }
 
     private NavigableSet<Tau> stamps(Log log) {
-        return new TreeSet<>(
+        NavigableSet<Tau> stamps = new TreeSet<>(
                 Sets.union(Sets.union(editions, lateStarts), log.entries().keySet()));
+        // A kept guard ends under a stamp that no entry has.
+        kept.keySet().stream().filter(tau -> !tau.isEdition()).forEach(tau -> stamps.add(tau.txn()));
+        return stamps;
     }
 
     private void enter(Tau stamp, byte[] logged) {

@@ -30,9 +30,11 @@ public final class Insides implements Checker {
                 ? Log.withKeptHistory(host.disk())
                 : Log.withoutEdits(host, scene.cluster());
         Set<Tau> again = Log.enteredAgain(host, scene.cluster());
+        Set<Tau> kept = Log.withKeptGuards(host, scene.cluster());
         return Log.on(host.disk()).keySet().stream()
                 .map(stamp -> new Logged(
-                        host.name() + ":" + stamp.clock(), !unasked.contains(stamp) && !again.contains(stamp)))
+                        host.name() + ":" + stamp.clock(),
+                        !unasked.contains(stamp) && !again.contains(stamp) && !kept.contains(stamp)))
                 .toList();
     }
 
