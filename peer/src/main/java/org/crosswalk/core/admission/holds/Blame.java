@@ -75,6 +75,24 @@ final class Blame {
                         && event.txn.equals(visibility.pendingWave(event.born)));
     }
 
+    /**
+     * Whether a parent that a remote writer has ended was back, by a wave that is still hidden, when its child was written. A course does that
+     * between its last exam and its next. The child must not leave the readers' sight for that gap.
+     */
+    boolean wasBackFor(Row parent, Tau remover, Tau child) {
+        if (!visibility.isRemote(remover) || !remover.isBefore(child)) {
+            return false;
+        }
+        rows.reach(parent, remover.txn());
+        return parent.events.stream()
+                .anyMatch(event -> event.kind == State.START
+                        && event.body.exists()
+                        && event.stands()
+                        && event.txn.isAtLeast(remover.txn())
+                        && event.txn.isAtMost(child.txn())
+                        && visibility.isPending(event.born));
+    }
+
     /** The items that may have been the parent with these values. */
     List<Row> formerParents(Columns parent, Value[] values) {
         return formerHolders(parent.access(), Constraints.probe(parent, values));

@@ -22,6 +22,7 @@ import org.crosswalk.core.admission.reach.Effect;
 import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -49,8 +50,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A row here whose end is stuck. If its key were entered again and deleted, it would show once more. It is known by its birth.
  *   <li>A row whose delete is stuck just before the origin that accepts it. Other peers still show it, and what they enter for it must not show
  *       with its key's next owner.
- *   <li>A row here of which a support's end may be stuck. That support has left out the values that came by a shorter route, so the row must
- *       not be left to it. It is known by its subject, or else by the tag of its key.
+ *   <li>A row here of which a support's end may be stuck. That support lacks later values, and those that came by a shorter route, so the
+ *       row must not be left to it. It is known by its subject, or else by the tag of its key.
  * </ul>
  */
 final class StaleRows {
@@ -202,10 +203,7 @@ final class StaleRows {
 
     /** Adds the rows of other peers that a change has come through, and the rows here whose key it takes. */
     void addPassed(Row target, Change change, Set<Long> passed) {
-        if (change.count > 0
-                && change.kind == State.END
-                && change.head != Plan.SCOUT
-                && mayLeaveItBare(target, change)) {
+        if (change.count > 0 && change.kind == State.END && change.head != Plan.SCOUT && mayFallBack(target, change)) {
             Value subject = constants.reach().subject(change.head, change.key, change.row);
             passed.add(losingSupport(subject == null ? 0 : plan.tag(subject), NoticeWriter.tagOfKey(plan, change)));
         }
@@ -223,8 +221,8 @@ final class StaleRows {
         }
     }
 
-    /** Whether a support ends, short of a delete, and another leaves out a column that it gives. */
-    private static boolean mayLeaveItBare(Row row, Change end) {
+    /** Whether a support ends, short of a delete, and another lacks one of its values. */
+    private static boolean mayFallBack(Row row, Change end) {
         List<Statement> inputs = end.body.root().isSome()
                 ? List.of()
                 : row.stateAt(end.tau.previous()).inputs();
@@ -235,7 +233,11 @@ final class StaleRows {
                         .map(Statement::claim)
                         .anyMatch(other -> other.exists()
                                 && IntStream.range(0, ended.cells().length)
-                                        .anyMatch(column -> ended.cell(column) != null && other.cell(column) == null)));
+                                        .anyMatch(column -> lacks(other.cell(column), ended.cell(column)))));
+    }
+
+    private static boolean lacks(@Nullable Cell cell, @Nullable Cell given) {
+        return given != null && (cell == null || cell.age().isBefore(given.age()));
     }
 
     private static boolean mayHaveHadOther(Row row, Tau birth) {

@@ -1,0 +1,89 @@
+package org.crosswalk.core.admission.waiting;
+
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Event;
+import org.crosswalk.core.replay.Row;
+import org.crosswalk.model.value.Tau;
+
+/**
+ * A sender speaks as if all that it knows had arrived, and leaves out the values that this peer has by another route. Readers lack the
+ * events of hidden waves. So a change needs those waves without which readers would make something else of it.
+ */
+record HiddenContext(Visibility visibility, Row row, Change change) {
+    /** Before the change is stored. */
+    void addNeeds(Tau wave, Set<Tau> needs) {
+        for (Event event : row.events) {
+            if (visibility.pendingWave(event.died != 0 ? event.died : event.born) instanceof Tau other
+                    && !other.equals(wave)
+                    && isNeeded(event)) {
+                needs.add(other);
+            }
+        }
+    }
+
+    private boolean isNeeded(Event event) {
+        if (change.count < 0) {
+            return row.rel.isParent
+                    && isSupport(change.kind, change.body)
+                    && event.stands()
+                    && isSupport(event.kind, event.body);
+        }
+        if (SetbackFinder.isOfSameStatement(event.source, change)) {
+            return event.died != 0 && wouldCoverIt(event);
+        }
+        return event.stands() && event.txn.isAtMost(change.txn) && isLeftTo(event);
+    }
+
+    /** A parent's children stay when one start of it is taken back, if there is another. */
+    private static boolean isSupport(int kind, Claim body) {
+        return kind == State.START && body.exists();
+    }
+
+    /** Until its retraction shows, readers still fold it. */
+    private boolean wouldCoverIt(Event retracted) {
+        return retracted.kind == State.END || (retracted.kind == State.START && retracted.tau.isAfter(change.tau));
+    }
+
+    /** Whether an event of another route gives what the change leaves out or takes away, or ends a support that was not told to. */
+    private boolean isLeftTo(Event event) {
+        Claim body = change.body;
+        return switch (change.kind) {
+            case State.START ->
+                body.exists()
+                        && event.kind == State.START
+                        && event.body.birth().equals(body.birth())
+                        && columns(event).anyMatch(column -> body.cell(column) == null);
+            case State.CHANGE ->
+                columns(event).anyMatch(column -> Cell.GONE.equals(body.cell(column)) && repeats(event, column));
+            case State.END ->
+                body.root().isNone()
+                        && ((body.exists() && event.body.exists() && event.kind != State.CHANGE)
+                                || columns(event).anyMatch(column -> repeats(event, column)));
+            default -> false;
+        };
+    }
+
+    /** Those to which an event gives a real value. */
+    private static IntStream columns(Event event) {
+        return IntStream.range(0, event.body.cells().length)
+                .filter(column -> event.body.cell(column) instanceof Cell cell
+                        && cell.value().isReal());
+    }
+
+    /** Whether an event gives a column the edit that the change's statement has given it so far. */
+    private boolean repeats(Event event, int column) {
+        return row.stateAt(change.tau.previous()).inputs().stream()
+                .filter(input -> SetbackFinder.isOfSameStatement(input.source(), change))
+                .map(Statement::claim)
+                .anyMatch(said -> said.cell(column) instanceof Cell mine
+                        && event.body.cell(column) instanceof Cell theirs
+                        && mine.author().equals(theirs.author()));
+    }
+}
