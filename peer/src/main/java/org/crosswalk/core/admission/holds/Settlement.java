@@ -101,6 +101,7 @@ final class Settlement {
                 trial.disturbance()
                         .disturbForMatches(writer ->
                                 tried.getOrDefault(writer, List.of()).stream().anyMatch(Fault::isOfFollower));
+                released.stream().filter(writer -> !tried.containsKey(writer)).forEach(this::disturbThoseWhoLacked);
                 putOffSome.run();
                 isSettled = !standing.isDisturbed();
             } else if (faults.getFirst().isOfFollower()) {
@@ -109,6 +110,11 @@ final class Settlement {
                 hold(faults);
             }
         }
+    }
+
+    /** A row with a value of this writer's could not show. If only held transactions give it, it still does not, and so disturbs nobody. */
+    private void disturbThoseWhoLacked(Tau lifted) {
+        rows.needing(lifted).forEach(id -> standing.disturbReaders(Footprint.slot(id)));
     }
 
     /** Why it has decided to hold a writer, or null. */
