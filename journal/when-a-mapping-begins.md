@@ -46,16 +46,23 @@ The same review counted seven known issues with "probably one cause: an edition 
 
 ## What the random runs had found
 
-`serial --edits 60 --changes 6` failed 7 of 600 seeds from 1000, and with `--then LOST_DISK` 8 of 500 from 2000.
+`serial --edits 60 --changes 6` failed 7 of 600 seeds from 1000, and with `--then LOST_DISK` 8 of 500 from 2000 and 10 of 1,200 from 3000. Each run had the cures of the one before.
 
 | seeds | cause | |
 |---|---|---|
 | 338, 1510 | The judge. A source had taken two editions at once, and the fresh engines showed the tables between them | Mended in the judge |
 | 1563 | No edition. A held exam lacked its student, who came with a name that a held transaction had entered. She could not show, and so disturbed no hold. A recovery tries all together, and showed them | Mended: `2-a-parent-lifts-the-holds-that-have-entered-its-name` |
+| 4000 | No edition. An enrolment was held since its student was entered by a held transaction. When that lifted, only the held enrolment gave her, so no row changed and the second hold stayed | Mended: `2-a-lifted-hold-lifts-those-that-lacked-its-student` |
+| 2413 | No edition. A student who comes with her enrolments is a counted claim, and those never waited for a held delete of their key. Once the delete was held, the newcomer's hold looked needless, and he got the former owner's exams | Mended, in the oracle too: `4-an-enrolled-newcomer-gets-no-exam-of-a-student-whose-delete-is-held` |
 | 2194 | A new mapping gives a parent whose end its source holds, for one hop. The claim that marks that hop has no cells, so its end was no news if the row had a correction. The target kept the row for good | Mended: `AddedByAnEditionTest.aCorrectedParent…` |
 | 2378 | A peer's own logged claim names a table where others name a mapping's head. The search for setbacks looked that up, and the peer failed at each start | Mended: `LateDeleteTest` |
-| 1478, 2453, 3490 | A delete is on its way while a mapping is added, and is then held | The limit of `LateDeleteTest`. The judge does not excuse it |
-| 2413, and 42328 and 700564 of `rights` | A number has passed to a newcomer. Whether the former owner's child is found, and who is blamed, depends on which rows a trial looks at | Open |
+| 1478, 2453, 3490, 3688 | A delete is on its way while a mapping is added, and is then held | The limit of `LateDeleteTest`. The judge does not excuse it |
+| 42328 of `rights` | An own insert had joined a newcomer, which lets her have the former owner's exams. Its undo changed her values and not her birth, so no trial looked at those exams, until a recovery looked at all | Open |
 | 4060 | A transaction had flipped too often and was cut off. The next edition stepped its speakers on, and held more | Open |
 | 1162, 1245, 2188, 2478, 3774 | A job, a queued message or a slip stays on disk at rest. No table is wrong | Not traced |
-| 1407, 2468 | Only the fresh engines differ from the sequential run | Not traced |
+| 3524, 3728 | The sequential run has a patch that no reader sees, which the engine lacks | Not traced |
+| 2362, 3708, 3985 | After a lost disk `why` names another route | Not traced |
+| 1407, 2468, 3442 | Only the fresh engines differ from the sequential run | Not traced |
+
+So three of those bugs needed neither a change nor a lost disk. Both try all holds again, and so show what the steps had missed. All three are about a row that several matches give, as a student is by her enrolments.
+For the second, disturbing the readers whenever a hold is tried would be simpler. But each new exam of a held course tries that course's hold, which would then try all its exams.

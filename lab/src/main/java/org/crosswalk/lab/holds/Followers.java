@@ -109,6 +109,15 @@ record Followers(Reading reading) {
                         && input.body().needs(txn).any(reading::isHeld))) {
             return Optional.of("edits a repeated row that has a value of a held one");
         }
+        if (inputs.stream()
+                .anyMatch(input -> input.isCounted()
+                        && input.kind() == State.START
+                        && input.body().latest().isSome()
+                        && input.body().member().isNone()
+                        && !input.body().needs(Tau.NONE).any(reading::isHeld)
+                        && meetsAKeptKey(input))) {
+            return Optional.of("repeats an entered row under a key that only a hold keeps");
+        }
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
                     + Constraints.text(input.item().key());

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -17,6 +18,8 @@ import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Tally;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,10 @@ final class HeldWith {
     /**
      * The first that shows in an item, or none. It brings a value that was computed from the held one, inserts or deletes
      * a row under a key that only the hold keeps, updates a row that only the held one supports, or ends one that it moves.
-     * Of a counted claim, only those who have edited its row can follow.
+     * Of a counted claim, only those follow who have edited its row, or who bring a newcomer under a key that only the hold keeps.
      * An own one is held only for the last, behind an own insert.
      */
-    static Tau first(Row row, Visibility visibility, int self) {
+    static Tau first(Row row, Batch batch, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
         Map<Tau, State> shownBefore = new HashMap<>();
         visibility.forEachShown(row, (shown, event) -> {
@@ -43,12 +46,43 @@ final class HeldWith {
                             ? followsOwnInsert(row, event, visibility)
                             : follows(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility))) {
                 found.add(event.txn);
+            } else if (found.isEmpty()
+                    && isCountedNewcomer(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility)) {
+                shownMatches(row, event, batch, visibility)
+                        .filter(txn -> txn.origin() != self)
+                        .limit(1)
+                        .forEach(found::add);
             }
         });
         row.events.stream()
                 .filter(event -> event.counted && event.txn.origin() != self && editsHeldClaim(event, visibility))
                 .forEach(event -> found.add(event.txn));
         return found.stream().min(Tau::compareTo).orElse(Tau.NONE);
+    }
+
+    /** A row that is only gathered from others is nothing but its key, and so is never a newcomer. */
+    private static boolean isCountedNewcomer(Row row, State shown, Event event, Visibility visibility) {
+        return event.counted
+                && isSupport(event)
+                && event.body.latest().isSome()
+                && event.body.member().isNone()
+                && !row.rel.isBindings()
+                && event.tau.txn().isAfter(row.baseTau)
+                && mayHaveHeldBefore(row, event, visibility)
+                && meetsKeptKey(
+                        event,
+                        shown.live(row.rel),
+                        row.stateAt(event.tau.txn().previous()).live(row.rel));
+    }
+
+    /** The transactions by whose matches a counted claim shows. */
+    private static Stream<Tau> shownMatches(Row row, Event start, Batch batch, Visibility visibility) {
+        return new Tally(batch, Tally.id(row, start.feed(), start.body))
+                .ever()
+                .filter(entry -> entry.sum() > 0)
+                .map(entry -> start.body.heldWith(entry.tau(), false))
+                .filter(txn -> !visibility.isHeld(visibility.writer(txn, start.feed()))
+                        && Part.allOf(batch, txn).stream().anyMatch(part -> !visibility.isPending(part.serial())));
     }
 
     private static boolean editsHeldClaim(Event counted, Visibility visibility) {
