@@ -105,12 +105,13 @@ final class Draft {
         return base != null && (isEnteredAnew || (hasTyped(rel.key) && !key().equals(base.at(rel.key))));
     }
 
-    /** Whether it is another peer's row, and has a new key only because its parents have. It then keeps its author. */
-    boolean followsParents() {
+    /** Whether it is another peer's row whose new key is only a correction: others refer to it, or it has that key because its parents have. */
+    boolean keepsItsAuthor() {
         return base != null
                 && base.own() == null
                 && isMoved()
-                && Arrays.stream(rel.key).allMatch(column -> !typed.get(column) || cascaded.get(column));
+                && ((rel.isParent && rel.naming() == null && base.births().size() > 0)
+                        || Arrays.stream(rel.key).allMatch(column -> !typed.get(column) || cascaded.get(column)));
     }
 
     /** Whether a cascade in this column need not be logged, since the reference names its parent and each peer takes it along by itself. */
@@ -120,6 +121,7 @@ final class Draft {
                 && cascaded.get(column)
                 && !chosen.get(column)
                 && parent.size() > 0
+                && rel.followsByItself(column)
                 && base.winner(column).parent().equals(parent)
                 && base.witnesses().stream()
                         .allMatch(other -> other.claim()
@@ -129,7 +131,7 @@ final class Draft {
 
     /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */
     boolean isTakenOver() {
-        return base != null && base.own() == null && isMoved() && !followsParents();
+        return base != null && base.own() == null && isMoved() && !keepsItsAuthor();
     }
 
     /** Whether its author has entered it as a new row, and another peer's has come first. An expect alone enters nothing. */

@@ -102,7 +102,8 @@ final class Drafts {
             Stamps births = canFollow(reference)
                     ? birthsOf(reference.parent(), reference.child().of(child.values))
                     : Stamps.NONE;
-            Arrays.stream(reference.child().columns()).forEach(column -> parents[column] = births);
+            Arrays.stream(reference.child().columns())
+                    .forEach(column -> parents[column] = parents[column].with(births));
         }
         return parents;
     }
@@ -154,6 +155,27 @@ final class Drafts {
             if (columns.of(values) instanceof Value[] some) {
                 places.computeIfAbsent(new Place(columns.id(), List.of(some)), _ -> new LinkedHashSet<>(2))
                         .add(draft);
+            }
+        }
+    }
+
+    /** Without ON UPDATE CASCADE, a transaction that renumbers a parent updates its children itself. That moves none of them to another parent. */
+    void noteTypedCascades(Draft child) {
+        if (child.isDeleted || !(child.base instanceof Image base) || base.own() != null) {
+            return;
+        }
+        for (Reference reference : constraints.of(child.rel).parents()) {
+            int[] columns = reference.child().columns();
+            if (Arrays.stream(columns).anyMatch(child.chosen::get)
+                    && find(reference.parent(), reference.child().of(child.values)).stream()
+                            .anyMatch(parent -> parent.base != null
+                                    && !parent.isTakenOver()
+                                    && Arrays.equals(
+                                            reference.parent().of(parent.base.values()),
+                                            reference.child().of(base.values()))
+                                    && reference.parent().differ(parent.base.values(), parent.values))) {
+                Arrays.stream(columns).filter(child.typed::get).forEach(child.cascaded::set);
+                Arrays.stream(columns).forEach(child.chosen::clear);
             }
         }
     }

@@ -298,7 +298,10 @@ public final class Editor implements VisibleRows {
 
     private boolean hasFollowedItsParent(Change change) {
         return rows.get(change.rel, change.row).state().lives(change.rel).stream()
-                .anyMatch(life -> life.births().has(change.body.birth()) && life.editsKeyOf(change.rel));
+                .anyMatch(life -> life.births().has(change.body.birth())
+                        && (life.editsKeyOf(change.rel)
+                                || (!life.isLive()
+                                        && new Tables(plan, rows.present()).goesOnElsewhere(change.rel, life))));
     }
 
     /** An edit of a row whose end is held shows, although mappings no longer see that row. */

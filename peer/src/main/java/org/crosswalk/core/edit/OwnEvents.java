@@ -95,13 +95,13 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.followsParents()))) {
+        if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
             delete(draft, draft.base);
         }
         if (!draft.isDeleted) {
             draft.requireValues();
             fill(draft);
-            if (draft.base != null && draft.followsParents()) {
+            if (draft.base != null && draft.keepsItsAuthor()) {
                 follow(draft, draft.base, met);
             } else if (draft.base == null || draft.isMoved()) {
                 insert(
@@ -122,7 +122,7 @@ final class OwnEvents {
         assert !logged.isEmpty() || (draft.isDeleted ? draft.base == null : !draft.hasTypedAValue())
                 : "an edit is dropped";
         assert draft.isDeleted
-                        || !draft.followsParents()
+                        || !draft.keepsItsAuthor()
                         || logged.stream().allMatch(change -> change.kind == State.EDIT)
                 : "a row that follows its parent gets another author";
         if (!logged.isEmpty()) {
@@ -202,7 +202,12 @@ final class OwnEvents {
                 .filter(draft.typed::get)
                 .boxed()
                 .collect(Collectors.toMap(c -> c, c -> draft.spelled[c]));
-        base.parts().forEach(part -> add(draft.rel, part.key(), State.EDIT, Following.edit(base, part, key, stamp)));
+        base.parts()
+                .forEach(part -> add(
+                        draft.rel,
+                        part.key(),
+                        State.EDIT,
+                        Following.edit(base, part, key, stamp, column -> !draft.cascaded.get(column))));
         if (draft.hasTypedAValue()) {
             update(draft, base, met);
         }

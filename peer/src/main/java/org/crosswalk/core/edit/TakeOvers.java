@@ -75,6 +75,7 @@ final class TakeOvers {
     /** A student who has a new number only here keeps the old one at home. Another visitor who got that would become one with her there. */
     void requireFreeKeys(List<Draft> drafts) {
         requireFreeNames(drafts);
+        requireNoHiddenHolder(drafts);
         List<Draft> moved = drafts.stream()
                 .filter(draft ->
                         !draft.isDeleted && draft.isTakenOver() && draft.rel.isParent && draft.rel.naming() == null)
@@ -102,6 +103,38 @@ final class TakeOvers {
                                                     rel.table.describe(rel.table.key(), draft.key()),
                                                     plan.peerName(support.root().origin()),
                                                     plan.peerName(plan.self))));
+        }
+    }
+
+    /** A student whom this peer has only hidden has her number still at home, where another who got it would become one with her. */
+    private void requireNoHiddenHolder(List<Draft> drafts) {
+        for (Draft draft : drafts) {
+            if (!draft.isDeleted && draft.rel.isParent && draft.keepsItsAuthor()) {
+                Stream.concat(
+                                shown.ghosts(draft.rel, draft.key()).stream()
+                                        .map(Image.Piece::life)
+                                        .filter(Life::isHidden),
+                                drafts.stream()
+                                        .filter(gone -> gone.isDeleted && gone.rel == draft.rel)
+                                        .flatMap(gone -> Stream.ofNullable(gone.base))
+                                        .filter(row -> row.at(row.rel().key).equals(draft.key()))
+                                        .map(Image::life))
+                        .forEach(holder -> requireGone(draft, holder));
+            }
+        }
+    }
+
+    private void requireGone(Draft taker, Life holder) {
+        for (Statement support : holder.statements()) {
+            Editor.require(
+                    !staysWithinReach(support.claim()),
+                    "duplicate_key",
+                    () ->
+                            "%s is still another row at %s, which does not accept the deletes of %s; give the new keys there"
+                                    .formatted(
+                                            taker.rel.table.describe(taker.rel.table.key(), taker.key()),
+                                            plan.peerName(support.claim().root().origin()),
+                                            plan.peerName(plan.self)));
         }
     }
 
@@ -135,6 +168,9 @@ final class TakeOvers {
                             holder.statements().stream()
                                     .flatMap(support -> support.claim().homes().stream())
                                     .noneMatch(home -> home.isOriginal()
+                                            && (!home.canMove()
+                                                    || holder.isHidden()
+                                                    || deleted.contains(holder.birth()))
                                             && plan.atlas.naming(home.table()) == null
                                             && plan.tagOfAddress(home.key()).equals(plan.tagOfAddress(name))),
                             "duplicate_key",

@@ -179,6 +179,15 @@ public record Claim(
         return parts;
     }
 
+    /** At least the transactions whose new names for its parents it has followed. */
+    public Stamps parentsNewNames() {
+        Stamps names = Stamps.NONE;
+        for (Cell cell : cells) {
+            names = cell != null && cell.namesItsParent() ? names.with(cell.needs()) : names;
+        }
+        return names;
+    }
+
     /** The transactions after its first insert that have given its row this key. */
     public Stamps movers() {
         return support != null && is(MOVED)

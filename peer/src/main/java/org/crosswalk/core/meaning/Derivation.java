@@ -52,7 +52,12 @@ record Derivation(
         if (spot.atom() == target.anchor
                 && position >= 0
                 && !witness.is(row.witnesses().get(0))) {
-            return List.of(witness.claim().support().asKey(witness.part().key(), position));
+            Cell key = row.winner(spot.column());
+            return List.of(
+                    key.isCorrection()
+                                    && key.value().equals(witness.part().key().get(position))
+                            ? key
+                            : witness.claim().support().asKey(witness.part().key(), position));
         }
         List<Cell> cells = row.cells().get(spot.column());
         if (spot.atom() == target.anchor

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key as it is stored there, or sealed by {@link Seal} if no mapping has selected it
  * @param isOriginal the other row is a copy of it, and was not gathered from it
- * @param canMove it is an original that was entered there and that nothing can refer to, so a correction may give it another key
+ * @param canMove it is an original that was entered there, so a correction may give it another key
  */
 public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, boolean canMove) {
     Home(int table, Tau birth, List<Value> key, boolean isOriginal) {

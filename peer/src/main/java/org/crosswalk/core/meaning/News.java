@@ -73,9 +73,8 @@ final class News {
         return !isReturn
                 && ghost == null
                 && target.canMove
-                && atlas.isCyclic(rule)
-                && !witness.statement().isOwn()
-                && !derivation.row(target.anchor).rel().isParent;
+                && (atlas.isCyclic(rule) || derivation.row(target.anchor).rel().isParent)
+                && !witness.statement().isOwn();
     }
 
     private Cell asSent(Translation.Result result, Target.Formula formula) {
@@ -202,6 +201,7 @@ final class News {
         for (int column : target.identity) {
             Target.Formula formula = target.formulas[column];
             if (formula.place() == target.place()
+                    && !translation.identity(column).isEcho()
                     && asCorrectedKey(translation.identity(column), formula) instanceof Cell key) {
                 say(to, formula, new ArrayList<>(List.of(key)));
             }

@@ -111,7 +111,7 @@ public final class Rel {
     public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
     boolean hasOneRowForABirth;
-    /** A correction can come back to it, and no foreign key leads to it. */
+    /** A correction can come back to it. */
     boolean canMove;
     /** A cascade can give its rows another key. */
     boolean followsParents;
@@ -382,8 +382,12 @@ public final class Rel {
         return trust.rank(author);
     }
 
+    public boolean followsByItself(int column) {
+        return references.stream().anyMatch(key -> key.columns().contains(column));
+    }
+
     public boolean canBeRekeyed() {
-        return canMove || followsParents;
+        return canMove || followsParents || (isParent && naming == null);
     }
 
     public boolean isBindings() {

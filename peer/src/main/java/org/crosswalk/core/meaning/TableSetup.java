@@ -25,7 +25,7 @@ final class TableSetup {
                         || key.columns().stream().allMatch(column -> plan.atlas.mayBeUnknown(rel.id, column)))
                 .forEach(rel.references::add);
         rel.followsParents =
-                rel.references.stream().anyMatch(key -> !Collections.disjoint(key.columns(), rel.table.key()));
+                rel.table.foreignKeys().stream().anyMatch(key -> !Collections.disjoint(key.columns(), rel.table.key()));
         rel.speaksHere |= !rel.references.isEmpty();
         rel.isParent = plan.tables.stream().anyMatch(child -> Target.refers(child.table, rel.table));
         for (int c = 0; c < rel.width; c++) {
@@ -95,9 +95,9 @@ final class TableSetup {
             key.parentColumns().forEach(parent.referredTo::set);
             parent.referredTo.stream().forEach(column -> parent.isRead[column] = true);
             Arrays.stream(parent.naming == null ? new int[0] : parent.naming).forEach(parent.referredTo::set);
-            if (parent.renamed == null) {
-                parent.renamed = parent.listing("renamed", state -> Referents.entries(parent, state));
-            }
+        }
+        if (rel.isParent) {
+            rel.renamed = rel.listing("renamed", state -> Referents.entries(rel, state));
         }
     }
 

@@ -1,0 +1,73 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
+
+/**
+ * A relay's new number for a parent arrives by that relay's route only. The copies by other routes take it too, as they would any other correction, so
+ * that no peer has one student under two numbers.
+ */
+final class OtherRoutes {
+    private OtherRoutes() {}
+
+    static boolean mayBeIn(Rel rel, State item) {
+        return item.hasLostARoute && rel.hasOneRowForABirth;
+    }
+
+    static void speak(Speaker speaker) {
+        Rel rel = speaker.rel;
+        World world = speaker.tables.world;
+        State item = world.sibling(rel, speaker.key);
+        for (Life copy : mayBeIn(rel, item) ? item.lives(rel) : List.<Life>of()) {
+            if ((copy.isLive() || copy.isRekeyed)
+                    && copy.statements.stream()
+                            .allMatch(support -> Sameness.isCopyOf(support.claim(), copy.birth)
+                                    && !support.claim().is(Claim.REKEYED))) {
+                Cell[] name = correctedName(speaker, copy.birth);
+                if (Arrays.stream(name).anyMatch(Objects::nonNull)) {
+                    speaker.give(new Given(
+                            speaker.plan.self,
+                            Plan.SCOUT,
+                            speaker.key,
+                            List.of(new Value.Int(rel.index), Value.NULL),
+                            0,
+                            speaker.source(copy.birth.next().hash()),
+                            Claim.patch(copy.birth, 0, name)));
+                }
+            }
+        }
+    }
+
+    /** The latest corrections that supports of this birth bring under other keys. An echo does not count, or it would keep itself. */
+    private static Cell[] correctedName(Speaker speaker, Tau birth) {
+        Rel rel = speaker.rel;
+        World world = speaker.tables.world;
+        Cell[] name = new Cell[rel.width];
+        for (List<Value> key : world.find(rel.renamed(), List.of(Rel.entryOfBirth(birth)))) {
+            for (Statement support : key.equals(speaker.key) ? List.<Statement>of() : world.state(rel, key).inputs) {
+                Claim claim = support.claim();
+                for (int column : rel.naming != null ? rel.naming : rel.key) {
+                    if (claim.exists()
+                            && claim.birth().equals(birth)
+                            && !claim.is(Claim.REKEYED)
+                            && claim.cell(column) instanceof Cell cell
+                            && cell.verb() == Cell.Verb.CORRECTION
+                            && !cell.route().isCopy
+                            && (name[column] == null || isBefore(name[column], cell))) {
+                        name[column] = cell.before(null);
+                    }
+                }
+            }
+        }
+        return name;
+    }
+
+    private static boolean isBefore(Cell one, Cell other) {
+        return one.age().equals(other.age())
+                ? one.hashCode() < other.hashCode()
+                : one.age().isBefore(other.age());
+    }
+}
