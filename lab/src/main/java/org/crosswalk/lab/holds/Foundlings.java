@@ -99,18 +99,24 @@ record Foundlings(Reading reading) {
         }
         return areEntered(meant, parent)
                 && !left.isHidden()
-                && !isReplacedAtOnce(left, newcomer) && isReused(left, newcomer)
+                && !isReplacedAtOnce(left, newcomer)
+                && isReused(left, newcomer)
                 && find(meant, reading.whole().before(left.left()))
                         .filter(last -> differ(last, newcomer))
                         .isPresent();
     }
 
     /** A number that one school deletes and another enters is the same student's. */
-private static boolean isReused(Life left, Image next) {
-  return next.support().is(Claim.MOVED) || Stream.concat(Stream.of(left.left()), left.statements().stream().map(insert -> insert.claim().root())).anyMatch(edit -> edit.origin() == next.support().root().origin());
-}
+    private static boolean isReused(Life left, Image next) {
+        return next.support().is(Claim.MOVED)
+                || Stream.concat(
+                                Stream.of(left.left()),
+                                left.statements().stream()
+                                        .map(insert -> insert.claim().root()))
+                        .anyMatch(edit -> edit.origin() == next.support().root().origin());
+    }
 
-/** By a duplicate, or by a transaction that keeps its children. */
+    /** By a duplicate, or by a transaction that keeps its children. */
     private static boolean isReplacedAtOnce(Life left, Image next) {
         return left.left().equals(next.life().since())
                 && (next.support().is(Claim.MOVED)

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -176,6 +177,32 @@ final class Drafts {
                                     && reference.parent().differ(parent.base.values(), parent.values))) {
                 Arrays.stream(columns).filter(child.typed::get).forEach(child.cascaded::set);
                 Arrays.stream(columns).forEach(child.chosen::clear);
+            }
+        }
+    }
+
+    /** A reference that ends as it was may lead to a row that has got its parent's number. It is then written anew, or it would follow the former one. */
+    void noteOtherParents(Draft child) {
+        if (child.isDeleted || !child.isNamed || !(child.base instanceof Image base)) {
+            return;
+        }
+        for (Reference reference : constraints.of(child.rel).parents()) {
+            int[] columns = reference.child().columns();
+            Cell written = base.winner(columns[0]);
+            if (written.namesItsParent()
+                    && child.rel.followsByItself(columns[0])
+                    && !reference.child().differ(base.values(), child.values)
+                    && reference.child().of(child.values) instanceof Value[] values
+                    && places.containsKey(new Place(reference.parent().id(), List.of(values)))
+                    && find(reference.parent(), values).stream()
+                            .anyMatch(parent -> parent.base == null
+                                    || (reference.parent().differ(parent.base.values(), parent.values)
+                                            && !parent.base.isParentOf(written)))) {
+                for (int column : columns) {
+                    child.chosen.set(column);
+                    child.cascaded.clear(column);
+                    (child.rel.keyPlace[column] < 0 ? child.typed : child.pinned).set(column);
+                }
             }
         }
     }

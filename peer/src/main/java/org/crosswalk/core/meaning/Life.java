@@ -106,12 +106,17 @@ public final class Life {
     }
 
     /** Of an edited ghost that several inserts have given: the births of those that gave it last. */
-Stamps lastOfSeveral() {
-  return isLive() || isDeleted || isRekeyed || births.size() < 2 || (marks.isEmpty() && patches.isEmpty()) ? Stamps.NONE
-    : statements.stream().map(Statement::claim).filter(support -> support.birth().isSome()).map(support -> Stamps.of(support.birth())).reduce(Stamps.NONE, Stamps::with);
-}
+    Stamps lastOfSeveral() {
+        return isLive() || isDeleted || isRekeyed || births.size() < 2 || (marks.isEmpty() && patches.isEmpty())
+                ? Stamps.NONE
+                : statements.stream()
+                        .map(Statement::claim)
+                        .filter(support -> support.birth().isSome())
+                        .map(support -> Stamps.of(support.birth()))
+                        .reduce(Stamps.NONE, Stamps::with);
+    }
 
-/** When it last left, up to this time; or 0. */
+    /** When it last left, up to this time; or 0. */
     Tau leftBy(Tau time) {
         return left.isAtMost(time) ? left : departures.only(time::isAtLeast).last();
     }

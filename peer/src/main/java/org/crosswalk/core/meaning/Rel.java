@@ -167,9 +167,13 @@ public final class Rel {
             for (Life life : state.lives(this)) {
                 if (isListedByBirth(life)) {
                     births = State.plus(births, entryOfBirth(life.birth));
-                    births = !hasRows || births.contains(life.identity()) ? births : State.plus(births, life.identity());
-Stamps last = life.lastOfSeveral();
-for (int i = 0; i < last.size(); i++) { Value entry = entryOfBirth(last.get(i)); births = births.contains(entry) ? births : State.plus(births, entry); }
+                    births =
+                            !hasRows || births.contains(life.identity()) ? births : State.plus(births, life.identity());
+                    Stamps last = life.lastOfSeveral();
+                    for (int i = 0; i < last.size(); i++) {
+                        Value entry = entryOfBirth(last.get(i));
+                        births = births.contains(entry) ? births : State.plus(births, entry);
+                    }
                 }
             }
             return births;
