@@ -57,7 +57,8 @@ The same review counted seven known issues with "probably one cause: an edition 
 | 2194 | A new mapping gives a parent whose end its source holds, for one hop. The claim that marks that hop has no cells, so its end was no news if the row had a correction. The target kept the row for good | Mended: `AddedByAnEditionTest.aCorrectedParent…` |
 | 2378 | A peer's own logged claim names a table where others name a mapping's head. The search for setbacks looked that up, and the peer failed at each start | Mended: `LateDeleteTest` |
 | 1478, 2453, 3490, 3688 | A delete is on its way while a mapping is added, and is then held | The limit of `LateDeleteTest`. The judge does not excuse it |
-| 42328 of `rights` | An own insert had joined a newcomer, which lets her have the former owner's exams. Its undo changed her values and not her birth, so no trial looked at those exams, until a recovery looked at all | Open |
+| 42328 of `rights` | An own insert had joined a newcomer, which lets her have the former owner's exams. Its undo changed her values and not her birth, so no trial looked at those exams, until a recovery looked at all | Mended: `SemesterTest` |
+| 5161 of `simulate --with campuses,key_reuse` | A trial looked at a parent's children only if that was another row than at the trial's start. A recovery starts with the newcomer, so lifting his hold looked harmless | Mended: `a-recovery-passes-no-exam-on-with-its-code` |
 | 4060 | A transaction had flipped too often and was cut off. The next edition stepped its speakers on, and held more | Open |
 | 1162, 1245, 2188, 2478, 3774 | A job, a queued message or a slip stays on disk at rest. No table is wrong | Not traced |
 | 3524, 3728 | The sequential run has a patch that no reader sees, which the engine lacks | Not traced |

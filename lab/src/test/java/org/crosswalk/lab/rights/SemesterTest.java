@@ -6,7 +6,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SemesterTest {
     static LongStream seeds() {
@@ -32,13 +31,11 @@ class SemesterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a recovery does not always find the same holds", withExceptions = Semester.Broken.class)
     void aLostDiskHoldsNoDeleteThatHadShown() {
         rightsHold(42_328);
     }
 
     @Test
-    @ExpectedToFail(value = "a recovery does not always find the same holds", withExceptions = Semester.Broken.class)
     void norDoesItLiftTheHoldOfANumberThatWasPassedOn() {
         rightsHold(700_564);
     }

@@ -43,13 +43,21 @@ record PassedKeyFinder(
         }
     }
 
-    /** Another row may have the same values, so those do not tell. */
-    private static boolean mayHaveTakenOver(TrialRow parent, Value @Nullable [] sound, Reference reference) {
+    /**
+     * Another row may have the same values, so those do not tell. A lift may bring back the row that the trial began with, and a row that several
+     * have entered keeps its birth when one of those inserts goes.
+     */
+    private boolean mayHaveTakenOver(TrialRow parent, Value @Nullable [] sound, Reference reference) {
         boolean isSame = parent.shownBefore instanceof ShownRow was
                 && parent.shownNow instanceof ShownRow is
                 && was.birth.equals(is.birth);
-        return ((!isSame || (parent.isWritten && !parent.isChanged()))
-                        && parent.row().state().lives(parent.rel()).size() > 1)
+        List<Life> lives = parent.row().state().lives(parent.rel());
+        return (lives.size() > 1
+                        && (!isSame
+                                || purpose == FaultFinder.Purpose.LIFT
+                                || (parent.isWritten
+                                        && (!parent.isChanged()
+                                                || lives.getFirst().births().size() > 1))))
                 || (!reference.parent().access().isKey() && reference.parent().differ(sound, parent.now()));
     }
 
