@@ -26,6 +26,7 @@ And a course can show a value of a held transaction that sent nothing of it. Tha
 | The course's speaker says its copy again for each transaction that adds an exam | On paper. Every exam would cost an event, a saying and a message more, with or without holds |
 | The same for the 16 members that a row hears of anyway | On paper. One held sheet has more, and a course that is only repeated has no members |
 | Run the peer's own mappings a second time, on what readers see | On paper. It alone would also mend joins and `HiddenDeleteTest`. But speakers have memory, and its result would have to be blamed, stored and rebuilt at a start |
-| **A held copy shows while its original does** (`LocalCopies`) | Without holds it costs one home in the claim. It serves mappings with one atom |
+| **A held copy shows while its original does** (`LocalCopies`) | Without holds it costs one home in the claim. It served mappings with one atom |
+| **The same for a join, whose match is found again** (`Premise`) | Naming every joined row in the claim would change what returns find. So only a held row's readers pay, with one join. It leaves out matches that a merge or a binding has made |
 
 At a next peer that holds the first exam too, later exams still wait for the course. Promise 2 says so: they "would break a constraint without it".

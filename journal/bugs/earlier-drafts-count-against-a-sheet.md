@@ -1,4 +1,4 @@
-# Open: earlier drafts count against a sheet
+# Earlier drafts counted against a sheet
 
 **Found by** a tester who had not written the code.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A row's record has the texts of up to twelve events, and is read and written whole.
 
-**Fix.** None yet. The record could have its replaced texts apart, as the archive does.
+**Fix.** The record has its replaced texts apart, as the archive does (`ReplacedTexts`). A row that has just shed some leaves the cache, or the heap would hold more than is counted.
+Texts that readers still see stay in the record while their replacement is hidden, since a trial's room goes by the records.
 
-**Test.** `OwnLimitsTest.earlierDraftsDoNotCountAgainstASheet` is expected to fail.
+**Test.** `OwnLimitsTest.earlierDraftsDoNotCountAgainstASheet`.
