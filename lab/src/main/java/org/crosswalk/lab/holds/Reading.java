@@ -12,6 +12,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Premise;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.lab.sequential.Input;
 import org.crosswalk.lab.sequential.Receiver;
@@ -54,11 +55,21 @@ final class Reading {
             return false;
         }
         Home home = copy.body().homes().getLast();
+        List<Premise> matched = plan().tables.stream()
+                .filter(rel ->
+                        rel.id == home.table() && rel.copies.get(copy.item().rel().id))
+                .flatMap(rel -> new Premise(rel, plan().open(home.key()))
+                                .withJoined(
+                                        plan(),
+                                        whole.now(),
+                                        copy.tau().txn(),
+                                        copy.item().rel())
+                                .stream())
+                .toList();
         List<Input> causes = whole.inputs()
-                .filter(input -> input.item().rel().id == home.table()
-                        && input.item().rel().copies.get(copy.item().rel().id))
                 .filter(input -> input.tau().isOfSameTxn(copy.tau())
-                        && input.item().key().equals(plan().open(home.key())))
+                        && matched.contains(
+                                new Premise(input.item().rel(), input.item().key())))
                 .toList();
         return !causes.isEmpty()
                 && causes.stream()

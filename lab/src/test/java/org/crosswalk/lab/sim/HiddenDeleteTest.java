@@ -79,7 +79,6 @@ class HiddenDeleteTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail("what a join makes of a gathered row is held with the match that first brought it")
     void andWhileItsCourseShowsOnlyByItsSecondNotice() {
         Network gathered = Networks.of("""
             CREATE TABLE course (code INTEGER PRIMARY KEY);

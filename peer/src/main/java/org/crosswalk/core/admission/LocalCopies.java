@@ -3,6 +3,7 @@ package org.crosswalk.core.admission;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Premise;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
@@ -10,7 +11,10 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
-/** A mapping within the peer copies a course when its first exam comes. If that is held and another exam shows the course, the copy shows too. */
+/**
+ * A mapping within the peer copies a course, or joins it, when its first exam comes. If that is held and another exam shows the course, the
+ * <i>copy</i> that was made of it shows too. Its <i>originals</i> are the rows of its match.
+ */
 public record LocalCopies(Plan plan, Rows rows, Visibility visibility) {
     /** Lists a row under its originals. The index of births serves for that, since whoever reads it tests what it finds. */
     public void index(Row row) {
@@ -45,21 +49,36 @@ public record LocalCopies(Plan plan, Rows rows, Visibility visibility) {
     /** The rows that decide whether a row's held copies show. */
     public Stream<Row> originals(Row row) {
         return row.events.stream().filter(this::isHeldCopy).toList().stream()
-                .flatMap(copy -> rows.originalOf(row, copy).stream())
+                .flatMap(copy -> originals(row, copy).stream())
                 .flatMap(original -> Stream.concat(Stream.of(original), originals(original)));
     }
 
-    /** Whether all that its transaction has done to the original shows by other matches. */
+    private List<Row> originals(Row row, Event copy) {
+        return rows.originalOf(row, copy).stream()
+                .flatMap(anchor -> new Premise(anchor.rel, anchor.key)
+                        .withJoined(plan, rows.present(), copy.tau.txn(), row.rel).stream())
+                .map(premise -> rows.get(premise.rel(), premise.key()))
+                .toList();
+    }
+
+    /** Whether all that its transaction has done to the originals shows by other matches. */
     boolean showsAnyway(Row row, Event copy) {
-        if (!isHeldCopy(copy) || !(rows.originalOf(row, copy).orElse(null) instanceof Row original)) {
+        if (!isHeldCopy(copy)) {
             return false;
         }
-        rows.reach(original, copy.txn);
-        List<Event> causes = original.events.stream()
-                .filter(event -> event.txn.equals(copy.txn) && visibility.hasHadItsTurn(event))
-                .toList();
-        return !causes.isEmpty()
-                && causes.stream().allMatch(cause -> isRepeated(original, cause) || showsAnyway(original, cause));
+        boolean hasCause = false;
+        for (Row original : originals(row, copy)) {
+            rows.reach(original, copy.txn);
+            for (Event cause : List.copyOf(original.events)) {
+                if (cause.txn.equals(copy.txn) && visibility.hasHadItsTurn(cause)) {
+                    if (!isRepeated(original, cause) && !showsAnyway(original, cause)) {
+                        return false;
+                    }
+                    hasCause = true;
+                }
+            }
+        }
+        return hasCause;
     }
 
     private boolean isRepeated(Row row, Event event) {
