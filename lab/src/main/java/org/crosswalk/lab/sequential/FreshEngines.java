@@ -52,7 +52,7 @@ public final class FreshEngines {
         editions.forEach(next -> moves.put(requireNonNull(next.edition()).stamp(), () -> redefine(next, log, run)));
         log.entries().forEach((stamp, entry) -> {
             // A peer logs an edition by itself, so its twin will too.
-            if (editions.isEmpty() || run.hasEdits(stamp)) {
+            if (editions.isEmpty() || run.hasEdits(stamp) || run.keepsGuards(stamp)) {
                 moves.put(stamp, () -> enter(run.origin(stamp), stamp, entry));
             }
         });
