@@ -52,6 +52,8 @@ final class UndoneCopies {
                         claim -> claim.birth().equals(support.birth()),
                         (column, copy) -> column == changed
                                 && copy.author().equals(undone.author())
+                                // A return also ends when its row moves, and its author then gives another.
+                                && (support.exists() || copy.route().size() > 2)
                                 && isPlainUpdate(rel, column, copy)
                                 && copy.route()
                                         .sharesAColumn(undone.route(), table -> rel.atlas.isTableOf(author, table)));
