@@ -121,11 +121,6 @@ public final class Gate implements Pages.Listener {
         return precedence.isLeftToRepair(stamp);
     }
 
-    /** Whether something of an own transaction is on its way back by a live route, or has yet to show. */
-    boolean mayGetEcho(Tau own) {
-        return !pages.isSealed(own) || hasWrites(own);
-    }
-
     boolean hasWrites(Tau stamp) {
         return waves.get(stamp) instanceof OpenWave wave && !wave.writes.isEmpty();
     }
