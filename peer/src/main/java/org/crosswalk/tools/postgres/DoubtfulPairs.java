@@ -49,10 +49,10 @@ final class DoubtfulPairs {
                 FROM unnest(a.old_values, a.new_values, b.new_values) u (old, by_name, by_id))))
             ORDER BY a.old_name""";
 
-    /** The rows that have kept their names and none of their texts, and those that have gone while others have come. */
+    /** The rows that have kept their names and none of their texts, and those that have gone unlogged while others have come. */
     private static final String PERHAPS_REPLACED = """
             SELECT %1$s, %2$s FROM %3$s p WHERE NOT by_trail AND CASE
-              WHEN t%4$d IS NULL THEN EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
+              WHEN t%4$d IS NULL THEN %7$b AND EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
               ELSE NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%5$s]::text[], ARRAY[%6$s]::text[]) u (old, new) WHERE old <> '')
               END""";
 
@@ -78,6 +78,8 @@ final class DoubtfulPairs {
 
     /** False if only ALTER COLUMN has changed its keys, and the log has no delete. */
     private final boolean mayHaveLostRows;
+
+private final boolean lacksTheLog;
 
     private @Nullable SetMultimap<RowKey, String> ownTransactions;
     private @Nullable String firstDoubt;
@@ -116,7 +118,8 @@ final class DoubtfulPairs {
                 && !naming.names().isEmpty()
                 && !trail.wasTruncated(shared)
                 && certainty == KeyTrail.Certainty.NONE;
-        mayHaveLostRows = certainty == KeyTrail.Certainty.NONE || certainty.followsKeys();
+        lacksTheLog = certainty == KeyTrail.Certainty.NONE;
+mayHaveLostRows = lacksTheLog || certainty.followsKeys();
     }
 
     void requireNone() throws SQLException, IOException {
@@ -179,7 +182,7 @@ final class DoubtfulPairs {
                 pairs,
                 shared.key().getFirst(),
                 each(texts, i -> "v" + i + "::text"),
-                each(texts, i -> "t" + i + "::text")))) {
+                each(texts, i -> "t" + i + "::text"), lacksTheLog))) {
             for (boolean hasMore = rows.next(); hasMore; ) {
                 List<RowChange> some = new ArrayList<>();
                 for (; hasMore && some.size() < Session.ROWS_A_FETCH; hasMore = rows.next()) {

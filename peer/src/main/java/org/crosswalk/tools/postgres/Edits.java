@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.HashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -37,6 +38,10 @@ final class Edits {
     private final Set<RowKey> taken = new HashSet<>();
 
     private final Set<RowKey> joined = new HashSet<>();
+
+    /** Rows as the peer has them now, where it would not know them by the values that PostgreSQL had. */
+    private final Map<RowKey, List<Value>> presentRows = new HashMap<>();
+
     private final ListMultimap<RowKey, Integer> references = ArrayListMultimap.create();
 
     /** They only name the keys that the changes newly refer to. */
@@ -76,6 +81,13 @@ final class Edits {
     /** The row that this expects has been deleted. */
     void noteGone(Edit.Expect expect) {
         known.remove(new RowKey(expect.table().name(), expect.key()));
+    }
+
+    /** Takes {@link #noteGone} back, once for each row. A new name makes the peer take a row's past for that of an earlier one. */
+    void noteStillThere(RowKey key, List<Value> row) {
+        if (presentRows.putIfAbsent(key, row) == null) {
+            known.add(key);
+        }
     }
 
     /** Asks the peer which inserts meet a row, and which placeholders still lack their ids. */
@@ -239,7 +251,8 @@ final class Edits {
         SharedTable shared = change.shared();
         Table table = shared.table();
         boolean isFill = change.isFill();
-        List<Integer> stated = change.changedColumns();
+        List<Value> sign = presentRows.getOrDefault(change.key(), before);
+List<Integer> stated = change.changedColumns();
         stated.addAll(references.get(change.key()));
         Map<Integer, Value> seen = SharedTable.cells(spellings.getOrDefault(change.key(), before), stated::contains);
         seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
@@ -250,12 +263,7 @@ final class Edits {
                 !isFill,
                 joined.contains(change.key())
                         ? null
-                        : SharedTable.cells(
-                                before,
-                                i -> !isFill
-                                        && !hasSureKeys
-                                        && shared.tellsRowsApart(i, before.get(i))
-                                        && !isUnfit(table, i, before)));
+                        : SharedTable.cells(sign, i -> !isFill && !hasSureKeys && !(sign.get(i) instanceof Value.Placeholder) && shared.tellsRowsApart(i, sign.get(i)) && !isUnfit(table, i, sign)));
     }
 
     /** Such as NaN, which no edit can have. */

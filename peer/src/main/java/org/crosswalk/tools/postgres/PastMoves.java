@@ -57,6 +57,25 @@ final class PastMoves {
         return key.equals(found) ? null : found;
     }
 
+    /** The row as it is now, if its key has had no other since it had just these values, or else none at all. Otherwise null. */
+    @Nullable
+    List<Value> stillUnderItsKey(SharedTable shared, List<Value> row) throws IOException {
+        List<PeerRows.Past> history = peer.history(shared, shared.keyOf(row), true);
+        int start = Math.max(0, Lists.transform(history, past -> row.equals(past.change().after())).lastIndexOf(true));
+        return !history.isEmpty()
+                        && history.stream().skip(start + 1L).allMatch(past -> past.change().isUpdate() && !past.isReplacement() && past.movedFrom() == null)
+                        && history.get(start).change().after() != null
+                        && (history.getFirst().change().before() == null || row.equals(history.get(start).change().after()))
+                ? history.getLast().change().after()
+                : null;
+    }
+
+    /** Whether the history has the end of this row, and does not lead from there to this key. */
+    boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws IOException {
+        return peer.history(shared, shared.keyOf(row)).stream().anyMatch(past -> past.change().after() == null)
+                && !key.equals(newKeyOf(shared, row));
+    }
+
     /** Gives its key now, or null, and adds the states that it has had. */
     private @Nullable RowKey follow(SharedTable shared, RowKey key, Stay stay, List<List<Value>> states)
             throws IOException {

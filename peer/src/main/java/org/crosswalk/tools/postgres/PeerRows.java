@@ -95,10 +95,11 @@ record PeerRows(RemoteTables remote) {
 
     /** What has happened under a key, oldest first. */
     List<Past> history(SharedTable shared, RowKey key) throws IOException {
-        return history(
-                shared,
-                Map.of(
-                        "key",
+        return history(shared, key, false);
+    }
+
+    List<Past> history(SharedTable shared, RowKey key, boolean tellsReplacements) throws IOException {
+        return history(shared, Map.of("replacements", String.valueOf(tellsReplacements), "key",
                         new String(
                                 Json.bytes(out -> ValueJson.writeKey(out, shared.table(), key.values())),
                                 StandardCharsets.UTF_8)));
@@ -118,7 +119,7 @@ record PeerRows(RemoteTables remote) {
                 .toList();
     }
 
-    /** Only this tells of replacements. */
+    /** It tells of replacements too. */
     void historySince(SharedTable shared, long transaction, Consumer<Past> entries) throws IOException {
         Instant time = Instant.ofEpochMilli(Tau.stamp(transaction, 0).wallMs());
         history(

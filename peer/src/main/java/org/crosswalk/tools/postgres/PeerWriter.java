@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import org.crosswalk.model.value.Value;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
@@ -244,6 +245,11 @@ final class PeerWriter {
                 } else if (e.code().equals(Outcome.Refused.ROWS_GONE)) {
                     for (int place : e.edits()) {
                         edits.noteGone((Edit.Expect) list.get(place));
+                    }
+                    for (RowChange gone : followsTheFeed && step == null ? edits.orphans() : List.<RowChange>of()) {
+                        if (pastMoves.stillUnderItsKey(gone.shared(), Objects.requireNonNull(gone.before())) instanceof List<Value> row) {
+                            edits.noteStillThere(gone.key(), row);
+                        }
                     }
                     if (followsTheFeed && step == null && newKeys.isEmpty()) {
                         newKeys.putAll(newKeysOf(edits.orphans(), changes));

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.postgres;
 
+import java.util.Collections;
+import java.util.HashSet;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -40,6 +42,14 @@ final class UnsharedValues {
     private final Session session;
     private final RemoteTables remote;
     private final LaterRows laterRows;
+    private final PastMoves pastMoves;
+    private final Outbox outbox;
+
+    /** The tables to which an unshared one refers. */
+    private final Set<Long> parentsOfUnshared = new HashSet<>();
+
+    /** The former keys of the rows that a comparison has taken for moved, and which have ended. */
+    private final Set<RowKey> ended = new HashSet<>();
 
     /** The unshared columns of each table that has any. */
     private final Map<Long, List<String>> columns = new HashMap<>();
@@ -48,6 +58,13 @@ final class UnsharedValues {
         this.session = session;
         this.remote = remote;
         laterRows = new LaterRows(session, installation, new PeerRows(remote));
+        pastMoves = new PastMoves(new PeerRows(remote));
+        outbox = new Outbox(session, installation);
+        session.read("""
+                SELECT confrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
+                  AND coalesce(pg_partition_root(conrelid)::oid, conrelid) <> ALL (?::oid[])""",
+                row -> parentsOfUnshared.add(row.getLong(1)),
+                (Object) installation.tables().values().stream().map(shared -> String.valueOf(shared.oid())).toArray(String[]::new));
         for (SharedTable shared : installation.tables().values()) {
             session.texts(
                             """
@@ -66,18 +83,16 @@ final class UnsharedValues {
         return laterRows;
     }
 
+    /** In its columns or in its children. */
     boolean areIn(SharedTable shared) {
-        return columns.containsKey(shared.oid());
+        return columns.containsKey(shared.oid()) || parentsOfUnshared.contains(shared.oid());
     }
 
-    /** A comparison takes a later row under a key for an update, which would leave it the unshared columns of the earlier one. */
+    /** A comparison takes a later row with the key or the name of another for an update, which would leave it all that is unshared of that one. */
     Changes withReplacements(Changes compared) throws SQLException, IOException {
         List<RowChange> changes = new ArrayList<>();
         for (RowChange change : compared.list()) {
-            if (change.staysPut()
-                    && columns.containsKey(change.shared().oid())
-                    && (laterRows.has(change.key())
-                            || isOfAnEarlierRow(change, Objects.requireNonNull(change.before())))) {
+            if (isOfTwoRows(change)) {
                 changes.add(change.with(change.before(), null));
                 changes.add(change.with(null, change.after()));
             } else {
@@ -85,6 +100,24 @@ final class UnsharedValues {
             }
         }
         return Changes.of(changes);
+    }
+
+    private boolean isOfTwoRows(RowChange change) throws SQLException, IOException {
+        SharedTable shared = change.shared();
+        if (change.before() == null || !(change.newKey() instanceof RowKey key)) {
+            return false;
+        }
+        if (change.staysPut()) {
+            return areIn(shared) && (laterRows.has(key) || isOfAnEarlierRow(change, change.before()));
+        }
+        boolean followsAParent = shared.naming().references().stream()
+                .anyMatch(reference -> !Collections.disjoint(reference.columns(), shared.key())
+                        && !SharedTable.agree(change.before(), Objects.requireNonNull(change.after()), reference.columns()));
+        if (!Collections.disjoint(ended, change.with(null, change.before()).newParents())
+                || (!followsAParent && pastMoves.hasEndedElsewhereThan(key, shared, change.before()))) {
+            ended.add(change.key());
+        }
+        return ended.contains(change.key());
     }
 
     /** Whether the key has been empty at the peer or got its present row, and has not had one of the row's values since. */
@@ -95,9 +128,10 @@ final class UnsharedValues {
         List<Integer> unseen = new ArrayList<>();
         Set<String> supports = telling.isEmpty() ? Set.of() : inserts(update, false);
         boolean hasCome = false;
+PeerRows peer = new PeerRows(remote);
         for (PeerRows.Past past : telling.isEmpty()
                 ? List.<PeerRows.Past>of()
-                : new PeerRows(remote).history(update.shared(), update.key())) {
+                : peer.history(update.shared(), update.key())) {
             if (!hasCome && supports.contains(past.transaction())) {
                 hasCome = true;
                 unseen = past.change().isUpdate() ? new ArrayList<>(telling) : unseen;
@@ -107,6 +141,10 @@ final class UnsharedValues {
                 unseen.removeIf(i -> had.get(i).equals(row.get(i)));
             } else if (update.key().equals(past.change().oldKey())) {
                 unseen = new ArrayList<>(telling);
+            }
+            // PostgreSQL has had the row that this left under the key, as after a reload that has brought it here.
+            if (!unseen.isEmpty() && peer.isOwn(past.transaction()) && past.change().after() != null && outbox.knows(past.transaction())) {
+                unseen.clear();
             }
         }
         return !unseen.isEmpty();

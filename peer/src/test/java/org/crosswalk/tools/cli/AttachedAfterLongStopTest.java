@@ -94,9 +94,52 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
     }
 
     @Test
-    @ExpectedToFail("its values decide, and its former name counts as an earlier row's")
     void aWaitingEditReachesAnExamThatHasGotAnotherTerm() throws Exception {
         aRowWithAnIdIsTheSameAfterANewNameOrIdAtItsHome("exam SET term = 2");
+    }
+
+    @Test
+    void aWaitingEditReachesAStudentWhoHasGotAnotherNumber() throws Exception {
+        enterAStudentAndStop("ALTER TABLE student ADD remark text");
+        south("UPDATE student SET number = 'S2'");
+        north("UPDATE student SET by_north = 'late'");
+        attach("north");
+
+        assertThat(north("SELECT number, by_north FROM student; TABLE crosswalk.orphaned")).isEqualTo("S2|late");
+    }
+
+    @Test
+    void aNewcomerWithHerNumberGetsNoneOfHerUnsharedColumns() throws Exception {
+        enterAStudentAndStop("ALTER TABLE student ADD remark text; ALTER TABLE exam ADD remark text");
+        north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
+        passHerNumberToBob();
+
+        assertThat(north("SELECT s.name, s.remark, e.remark FROM student s, exam e")).isEqualTo("Bob||");
+    }
+
+    @Test
+    void norHerUnsharedChildren() throws Exception {
+        enterAStudentAndStop("CREATE TABLE invoice (student integer REFERENCES student ON UPDATE CASCADE)");
+        north("INSERT INTO invoice SELECT id FROM student");
+        passHerNumberToBob();
+
+        assertThat(north("SELECT name FROM student JOIN invoice ON student = id")).isEqualTo("Ann");
+        north("DELETE FROM invoice");
+        awaitRows("north", EXAMS, "S1|Bob|1|");
+    }
+
+    private void enterAStudentAndStop(String unshared) throws Exception {
+        north(unshared);
+        south("INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
+        attach("north");
+        awaitRows("north", EXAMS, "S1|Ann|1|");
+        stopForLong();
+    }
+
+    private void passHerNumberToBob() throws Exception {
+        south("DELETE FROM student");
+        south("INSERT INTO student (id, number, name) VALUES (8, 'S1', 'Bob'); INSERT INTO exam (id, student, term) VALUES (8, 8, 1)");
+        attach("north");
     }
 
     private void assertThatAnnHasAll() throws Exception {
