@@ -1,10 +1,10 @@
 # What attach still gets wrong
 
-**Found by** reading the code. **Not fixed.** Each test is expected to fail.
+**Not fixed.**
 
 | how it shows | cause | test |
 |---|---|---|
-| After a long stop, a waiting edit of an exam whose home has given it another term is listed as orphaned | Probably `Recognition` takes the ghost under its former name for an earlier row with its id. That was not traced | `AttachedAfterLongStopTest.aWaitingEditReachesAnExamThatHasGotAnotherTerm` |
+| After a long stop, a waiting edit of a row whose key has a renumbered parent's is sometimes listed as orphaned | Not traced | `RandomAdministrationTest -Dattach.longStops=true`, seed 6015, which no default run has |
 | With `--in-parts`, a campus that must hold one part of a very large commit shows the others. So may one behind an absent peer, and the stream of its own peer has them one by one | The parts are transactions, which one seal lets through together. No frame says that they belong together | `MergedEditsTest.partsAreHeldTogether` |
 
 Where no fix is possible, the manual has [a rule](../what-no-comparison-can-know.md).

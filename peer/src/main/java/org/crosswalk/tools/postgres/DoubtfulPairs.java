@@ -79,7 +79,7 @@ final class DoubtfulPairs {
     /** False if only ALTER COLUMN has changed its keys, and the log has no delete. */
     private final boolean mayHaveLostRows;
 
-private final boolean lacksTheLog;
+    private final boolean lacksTheLog;
 
     private @Nullable SetMultimap<RowKey, String> ownTransactions;
     private @Nullable String firstDoubt;
@@ -119,7 +119,7 @@ private final boolean lacksTheLog;
                 && !trail.wasTruncated(shared)
                 && certainty == KeyTrail.Certainty.NONE;
         lacksTheLog = certainty == KeyTrail.Certainty.NONE;
-mayHaveLostRows = lacksTheLog || certainty.followsKeys();
+        mayHaveLostRows = lacksTheLog || certainty.followsKeys();
     }
 
     void requireNone() throws SQLException, IOException {
@@ -182,7 +182,8 @@ mayHaveLostRows = lacksTheLog || certainty.followsKeys();
                 pairs,
                 shared.key().getFirst(),
                 each(texts, i -> "v" + i + "::text"),
-                each(texts, i -> "t" + i + "::text"), lacksTheLog))) {
+                each(texts, i -> "t" + i + "::text"),
+                lacksTheLog))) {
             for (boolean hasMore = rows.next(); hasMore; ) {
                 List<RowChange> some = new ArrayList<>();
                 for (; hasMore && some.size() < Session.ROWS_A_FETCH; hasMore = rows.next()) {

@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.HashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -252,7 +252,7 @@ final class Edits {
         Table table = shared.table();
         boolean isFill = change.isFill();
         List<Value> sign = presentRows.getOrDefault(change.key(), before);
-List<Integer> stated = change.changedColumns();
+        List<Integer> stated = change.changedColumns();
         stated.addAll(references.get(change.key()));
         Map<Integer, Value> seen = SharedTable.cells(spellings.getOrDefault(change.key(), before), stated::contains);
         seen.replaceAll((column, value) -> isUnfit(table, column, before) ? Value.NULL : value);
@@ -263,7 +263,13 @@ List<Integer> stated = change.changedColumns();
                 !isFill,
                 joined.contains(change.key())
                         ? null
-                        : SharedTable.cells(sign, i -> !isFill && !hasSureKeys && !(sign.get(i) instanceof Value.Placeholder) && shared.tellsRowsApart(i, sign.get(i)) && !isUnfit(table, i, sign)));
+                        : SharedTable.cells(
+                                sign,
+                                i -> !isFill
+                                        && !hasSureKeys
+                                        && !(sign.get(i) instanceof Value.Placeholder)
+                                        && shared.tellsRowsApart(i, sign.get(i))
+                                        && !isUnfit(table, i, sign)));
     }
 
     /** Such as NaN, which no edit can have. */

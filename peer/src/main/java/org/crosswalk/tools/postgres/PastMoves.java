@@ -61,18 +61,26 @@ final class PastMoves {
     @Nullable
     List<Value> stillUnderItsKey(SharedTable shared, List<Value> row) throws IOException {
         List<PeerRows.Past> history = peer.history(shared, shared.keyOf(row), true);
-        int start = Math.max(0, Lists.transform(history, past -> row.equals(past.change().after())).lastIndexOf(true));
+        int start = Math.max(
+                0,
+                Lists.transform(history, past -> row.equals(past.change().after()))
+                        .lastIndexOf(true));
         return !history.isEmpty()
-                        && history.stream().skip(start + 1L).allMatch(past -> past.change().isUpdate() && !past.isReplacement() && past.movedFrom() == null)
+                        && history.stream()
+                                .skip(start + 1L)
+                                .allMatch(past ->
+                                        past.change().isUpdate() && !past.isReplacement() && past.movedFrom() == null)
                         && history.get(start).change().after() != null
-                        && (history.getFirst().change().before() == null || row.equals(history.get(start).change().after()))
+                        && (history.getFirst().change().before() == null
+                                || row.equals(history.get(start).change().after()))
                 ? history.getLast().change().after()
                 : null;
     }
 
     /** Whether the history has the end of this row, and does not lead from there to this key. */
     boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws IOException {
-        return peer.history(shared, shared.keyOf(row)).stream().anyMatch(past -> past.change().after() == null)
+        return peer.history(shared, shared.keyOf(row)).stream()
+                        .anyMatch(past -> past.change().after() == null)
                 && !key.equals(newKeyOf(shared, row));
     }
 

@@ -99,7 +99,12 @@ record PeerRows(RemoteTables remote) {
     }
 
     List<Past> history(SharedTable shared, RowKey key, boolean tellsReplacements) throws IOException {
-        return history(shared, Map.of("replacements", String.valueOf(tellsReplacements), "key",
+        return history(
+                shared,
+                Map.of(
+                        "replacements",
+                        String.valueOf(tellsReplacements),
+                        "key",
                         new String(
                                 Json.bytes(out -> ValueJson.writeKey(out, shared.table(), key.values())),
                                 StandardCharsets.UTF_8)));

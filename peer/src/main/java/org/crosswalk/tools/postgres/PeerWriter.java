@@ -1,6 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import org.crosswalk.model.value.Value;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
@@ -23,6 +22,7 @@ import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Commits changes at the peer. Each method gives the reason if the peer refuses. */
@@ -247,7 +247,8 @@ final class PeerWriter {
                         edits.noteGone((Edit.Expect) list.get(place));
                     }
                     for (RowChange gone : followsTheFeed && step == null ? edits.orphans() : List.<RowChange>of()) {
-                        if (pastMoves.stillUnderItsKey(gone.shared(), Objects.requireNonNull(gone.before())) instanceof List<Value> row) {
+                        if (pastMoves.stillUnderItsKey(gone.shared(), Objects.requireNonNull(gone.before()))
+                                instanceof List<Value> row) {
                             edits.noteStillThere(gone.key(), row);
                         }
                     }

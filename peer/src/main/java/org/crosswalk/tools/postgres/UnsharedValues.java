@@ -1,7 +1,5 @@
 package org.crosswalk.tools.postgres;
 
-import java.util.Collections;
-import java.util.HashSet;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,7 +8,9 @@ import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,9 +62,9 @@ final class UnsharedValues {
         outbox = new Outbox(session, installation);
         session.read("""
                 SELECT confrelid FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
-                  AND coalesce(pg_partition_root(conrelid)::oid, conrelid) <> ALL (?::oid[])""",
-                row -> parentsOfUnshared.add(row.getLong(1)),
-                (Object) installation.tables().values().stream().map(shared -> String.valueOf(shared.oid())).toArray(String[]::new));
+                  AND coalesce(pg_partition_root(conrelid)::oid, conrelid) <> ALL (?::oid[])""", row -> parentsOfUnshared.add(row.getLong(1)), (Object) installation.tables().values().stream()
+                .map(shared -> String.valueOf(shared.oid()))
+                .toArray(String[]::new));
         for (SharedTable shared : installation.tables().values()) {
             session.texts(
                             """
@@ -112,7 +112,8 @@ final class UnsharedValues {
         }
         boolean followsAParent = shared.naming().references().stream()
                 .anyMatch(reference -> !Collections.disjoint(reference.columns(), shared.key())
-                        && !SharedTable.agree(change.before(), Objects.requireNonNull(change.after()), reference.columns()));
+                        && !SharedTable.agree(
+                                change.before(), Objects.requireNonNull(change.after()), reference.columns()));
         if (!Collections.disjoint(ended, change.with(null, change.before()).newParents())
                 || (!followsAParent && pastMoves.hasEndedElsewhereThan(key, shared, change.before()))) {
             ended.add(change.key());
@@ -128,10 +129,9 @@ final class UnsharedValues {
         List<Integer> unseen = new ArrayList<>();
         Set<String> supports = telling.isEmpty() ? Set.of() : inserts(update, false);
         boolean hasCome = false;
-PeerRows peer = new PeerRows(remote);
-        for (PeerRows.Past past : telling.isEmpty()
-                ? List.<PeerRows.Past>of()
-                : peer.history(update.shared(), update.key())) {
+        PeerRows peer = new PeerRows(remote);
+        for (PeerRows.Past past :
+                telling.isEmpty() ? List.<PeerRows.Past>of() : peer.history(update.shared(), update.key())) {
             if (!hasCome && supports.contains(past.transaction())) {
                 hasCome = true;
                 unseen = past.change().isUpdate() ? new ArrayList<>(telling) : unseen;
@@ -143,7 +143,10 @@ PeerRows peer = new PeerRows(remote);
                 unseen = new ArrayList<>(telling);
             }
             // PostgreSQL has had the row that this left under the key, as after a reload that has brought it here.
-            if (!unseen.isEmpty() && peer.isOwn(past.transaction()) && past.change().after() != null && outbox.knows(past.transaction())) {
+            if (!unseen.isEmpty()
+                    && peer.isOwn(past.transaction())
+                    && past.change().after() != null
+                    && outbox.knows(past.transaction())) {
                 unseen.clear();
             }
         }

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer no longer has the steps that would tell which row is which. */
 class AttachedAfterLongStopTest extends WithLikeCampuses {
@@ -105,7 +104,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         north("UPDATE student SET by_north = 'late'");
         attach("north");
 
-        assertThat(north("SELECT number, by_north FROM student; TABLE crosswalk.orphaned")).isEqualTo("S2|late");
+        assertThat(north("SELECT number, by_north FROM student; TABLE crosswalk.orphaned"))
+                .isEqualTo("S2|late");
     }
 
     @Test
@@ -114,7 +114,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
         passHerNumberToBob();
 
-        assertThat(north("SELECT s.name, s.remark, e.remark FROM student s, exam e")).isEqualTo("Bob||");
+        assertThat(north("SELECT s.name, s.remark, e.remark FROM student s, exam e"))
+                .isEqualTo("Bob||");
     }
 
     @Test
@@ -123,14 +124,16 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
         north("INSERT INTO invoice SELECT id FROM student");
         passHerNumberToBob();
 
-        assertThat(north("SELECT name FROM student JOIN invoice ON student = id")).isEqualTo("Ann");
+        assertThat(north("SELECT name FROM student JOIN invoice ON student = id"))
+                .isEqualTo("Ann");
         north("DELETE FROM invoice");
         awaitRows("north", EXAMS, "S1|Bob|1|");
     }
 
     private void enterAStudentAndStop(String unshared) throws Exception {
         north(unshared);
-        south("INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
+        south(
+                "INSERT INTO student (id, number, name) VALUES (7, 'S1', 'Ann'); INSERT INTO exam (id, student, term) VALUES (7, 7, 1)");
         attach("north");
         awaitRows("north", EXAMS, "S1|Ann|1|");
         stopForLong();
@@ -138,7 +141,8 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
 
     private void passHerNumberToBob() throws Exception {
         south("DELETE FROM student");
-        south("INSERT INTO student (id, number, name) VALUES (8, 'S1', 'Bob'); INSERT INTO exam (id, student, term) VALUES (8, 8, 1)");
+        south(
+                "INSERT INTO student (id, number, name) VALUES (8, 'S1', 'Bob'); INSERT INTO exam (id, student, term) VALUES (8, 8, 1)");
         attach("north");
     }
 

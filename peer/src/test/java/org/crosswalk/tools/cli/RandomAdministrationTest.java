@@ -26,7 +26,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomAdministrationTest extends WithLikeCampuses {
     private static final List<String> CAMPUSES = List.of("north", "south");
     private static final List<String> TABLES = List.of("student", "exam", "guest", "visit");
+    /** It also makes the peer's stream too old. That is off since some seeds then orphan an edit: see journal/bugs/open-limits-of-attach.md. */
     private static final boolean LONG_STOPS = Boolean.getBoolean("attach.longStops");
+
     private static final int NUMBERS = 5;
     private static final int BURSTS = 6;
     private static final int ACTS_A_BURST = 30;
