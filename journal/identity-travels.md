@@ -1,34 +1,72 @@
 # Identity travels
 
 **The problem.** A reference travelled as a name, and each receiver resolved it by that name's present owner. A new number had six stored forms, and each fix mended one combination of two.
-An exam that a cascade had missed was held, or went to the wrong student.
+An exam that a cascade had missed was held, or went to the wrong student. An office's new number was a delete and an insert, so her home lost her id or had her twice.
 
 **The rule.** A row is who it is, whatever it is called. Its identity is its birth, which every copy has already. Keys still decide which rows merge.
 
+## The options
+
+| option | result |
+|---|---|
+| Permanent ids made from the name at entry | With ids that all peers share, none of 3,000 histories went wrong, against 28 of 1,500. Not adopted: if north enters Bo under Ada's number by mistake, both get one id, and its correction renumbers Ada |
+| Only the child's author follows | Not built. It is right once the author has heard. Until then every other peer shows the exam under the wrong student, and an author whose visit has ended never hears |
+| The renamed parent's speaker moves its children | Not built. It costs nothing until a rename, but then each new exam of a swapped course reads all the others |
+| **Each child's speaker resolves its reference, at every peer** | Chosen. At its first run, `IDENTITIES` went from 6 to 2 failures in 400 seeds, and 8 of the 21 kept histories with a gap passed |
+
 ## The design
 
-### 1. A reference carries its parent's birth
+### 1. A reference carries its parent's births
 
-- An own insert or update notes in each reference the birth of the parent that its author saw (`Cell.parents`). A gathered parent is nothing but its key, and is not noted.
-- A mapping passes the note on wherever it copies the reference, or spells it by the parent's name or id. A computed reference loses it.
-- **Each peer resolves it by itself** (`Referents`). If the noted parent has another name here, and the row that the reference leads to is not of that birth, the child's speaker gives the child a patch with the present name.
-  That is done for own rows and copies alike, where the foreign key cascades or the reference is a placeholder.
-- The patch is no edit. The reference keeps its author, its age and its verb, so it is an echo on the way back and competes with a move as it did before.
+- An own insert or update notes in each reference the births of the parent that its author saw (`Cell.parents`). A gathered parent is nothing but its key, and is not noted. Nor is a reference by number without a cascade.
+- A mapping passes the note on wherever it copies the reference, or spells it by the parent's name or id. A computed or gathered reference loses it.
+- **Each peer resolves it by itself** (`Referents`). If the noted parent has another name here, and no support of the row that the reference leads to has a noted birth, the child's speaker gives the child a patch with the present name.
+- The patch is no edit. The reference keeps its author, its age and its verb, so it is an echo on the way back. The renamer logs nothing for other peers' noted children.
 - A child whose key changes by that stays stored where its author's edits reach it, and shows under the new key (`CorrectedKey`). Rows that come to one key in one transaction follow one by one, so Ada's late exam never merges with Bob's.
-- A child of a deleted parent stays under that parent's last name, and is held there as before.
-- Of parents that were one by their key, the child follows the last to leave.
-- Only a parent that has had another name is listed in the index that children read. So a new title wakes no exam.
+- A child of a deleted parent stays under that parent's last name. Of parents that were one by their key, it follows the last to leave.
+- Only a parent that has had another name is listed in the index that children read. So a new title wakes no exam of any other course.
 
-### 2. A new number for another peer's row is a correction
+### 2. A new number for another peer's parent is a correction
 
-- It is one update of the key column. The row keeps its birth and its author, and shows under the new key. It is not hidden, and no own row is entered.
-- It goes home like any correction, with or without `accept_deletes`. A home with ids updates its `UNIQUE` column. A home that goes by numbers shows its row under the new one. Children follow by 1.
-- It is refused, naming the peer, if it would reach one that cannot follow: its row is gathered, or its children refer by number without a cascade.
+It is one update of the key column, and goes home with or without `accept_deletes`. The row keeps its birth and its author. This needed little code, since exams could already show under a corrected key, and parents could not only because their children would have stayed behind.
+A copy that comes by another route takes the number too (`OtherRoutes`). A reference that the same transaction types, and that still leads to the same parent, counts as a cascade.
 
-### 3. Edits follow the last of several rows
+### 3. Several campuses
 
-A row has the edits of the ghost that any of its supports has left last, and not only of the one that it came from first.
+A row has the edits of the ghost that any of its supports has left last (`Succession`). A number that one peer deletes and another enters is the same student's (`Sameness`).
 
-### 4. What goes
+## What failed on the way
 
-The pins of `Drafts`, the cascades that `Following` logs for noted children, and the take-over of parents. `PassedKeys` remains for the references that cannot follow: those without a cascade or a note, as in the logs of earlier releases.
+| first form | what went wrong | now |
+|---|---|---|
+| The note was one birth, tested against all that a life has shown with | North corrects Bo, whom it had entered under Ada's number: his exam stayed with her, and south's exam for her followed him | All births are noted, and tested against present supports |
+| The patch competed like a cascade | Not built, since its age would have had to beat the insert, and it would have gone home as a move | It respells the winner |
+| Cascades went on travelling beside the rule | The two chased each other. A return that repeated an uncorrected reference never came to rest | A noted reference is sent home only if an edit has chosen it |
+| The parent was read as a merged row | In a swap each row is bound to the other for a round, and an own exam followed that. Its copies then took the way back for a delete | It is read by its own life |
+| A correction that equals the stored key was dropped | The key fell back on the insert's note, and went to and fro on a ring | It stays the key's cell |
+| A key was read from a row's first support | On a diamond the correction stopped where a shorter route gave the row, and home took the number back | Any support may bring it |
+| A row knew that it was leaving only by a flagged end | A corrected key's end has no flag, so a swap on a triangle merged the two students for a hop, and never came to rest | Any end that leaves another route counts (`LOST_ROUTE`) |
+| An own exam followed a number that was stored but did not show yet | A valid exam was refused in 12 of 60 terms | The patch is filed with the wave that it follows |
+| An edit that left a reference's value as it was logged nothing | The exam followed its former course, although the code had passed to another | It is written anew |
+
+## Cost
+
+`count --peers 24 --rows 20000 --seed 9 --rate 1000 --seconds 5`, for each derived row of the run. It was run once each, and the second line includes other changes of that day. The machine was overloaded, so its times are left out.
+
+| | puts | of which readers | scans | bytes written | bytes sent | bytes allocated |
+|---|---|---|---|---|---|---|
+| before | 9.16 | 2.84 | 1.40 | 1,114 | 273 | 64,928 |
+| after | 9.98 | 3.66 | 1.52 | 1,179 | 287 | 68,232 |
+
+Most of it is one local step and one reader's entry for each noted reference. Both could go: a parent's new name could wake its children through their foreign key's index, and a new child need only be stepped if its parent is listed as renamed.
+
+## What is left
+
+- **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those of earlier logs, those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.
+  The next step is to note references without a cascade too, and to let earlier logs find their note by the parent that had the number at their stamp. Then the travelling cascade and the pins can go. Making an exam's move a correction would end `TakeOvers`.
+- A campus that renumbers a student whom it has entered, and another campus too, hides the other's row at itself. It should show under the old number (`LEDGER` with `SHARED`).
+- A peer without a table of students notes nothing, so its late exam is still held.
+- An exam for a student who was deleted and entered again keeps the first birth. It follows her later new number only as one without a note does.
+- While a peer holds a new number, an own exam for that student is refused there. Its patch would have to be hidden with the held transaction.
+- A student who is only gathered from flat rows still gets a new number by a delete and an insert.
+- `simulate --with campuses,key_reuse,undos --only 5129,5151,5198` disagrees with the oracle of holds. In 5129 the hold looks right. 5151 holds needlessly after a row was entered under a deleted one's placeholder.

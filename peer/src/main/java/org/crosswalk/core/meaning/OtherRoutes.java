@@ -47,11 +47,11 @@ final class OtherRoutes {
         World world = speaker.tables.world;
         Cell[] name = new Cell[rel.width];
         for (List<Value> key : world.find(rel.renamed(), List.of(Rel.entryOfBirth(birth)))) {
-            for (Statement support : key.equals(speaker.key) ? List.<Statement>of() : world.state(rel, key).inputs) {
+            for (Statement support :
+                    key.equals(speaker.key) ? List.<Statement>of() : supportsIn(world.state(rel, key), rel)) {
                 Claim claim = support.claim();
                 for (int column : rel.naming != null ? rel.naming : rel.key) {
-                    if (claim.exists()
-                            && claim.birth().equals(birth)
+                    if (claim.birth().equals(birth)
                             && !claim.is(Claim.REKEYED)
                             && claim.cell(column) instanceof Cell cell
                             && cell.verb() == Cell.Verb.CORRECTION
@@ -63,6 +63,13 @@ final class OtherRoutes {
             }
         }
         return name;
+    }
+
+    private static List<Statement> supportsIn(State item, Rel rel) {
+        return item.lives(rel).stream()
+                .filter(life -> life.isLive() || life.isHidden || life.isRekeyed)
+                .flatMap(life -> life.statements.stream())
+                .toList();
     }
 
     private static boolean isBefore(Cell one, Cell other) {

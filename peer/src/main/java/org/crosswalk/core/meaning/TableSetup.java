@@ -97,6 +97,7 @@ final class TableSetup {
             Arrays.stream(parent.naming == null ? new int[0] : parent.naming).forEach(parent.referredTo::set);
         }
         if (rel.isParent) {
+            Arrays.stream(rel.key).forEach(column -> rel.isRead[column] = true);
             rel.renamed = rel.listing("renamed", state -> Referents.entries(rel, state));
         }
     }

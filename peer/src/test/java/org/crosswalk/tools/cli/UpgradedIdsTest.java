@@ -86,14 +86,22 @@ class UpgradedIdsTest {
             for (String table : peer.tables().keySet()) {
                 all.assertThat(new ObjectMapper().readTree(site.rows(name, "SELECT * FROM " + table)))
                         .as("%s.%s %s", name, table, when)
-                        .containsExactlyInAnyOrderElementsOf(
-                                noted(when, name + "." + table).path("rows"));
+                        .containsExactlyInAnyOrderElementsOf(noted(when, name + "." + table)
+                                .path("rows")
+                                .valueStream()
+                                .filter(row -> !isDuplicate(name, row))
+                                .toList());
             }
             all.assertThat(site.client(name).held(null, 100).findValuesAsText("transaction"))
                     .as("the holds of %s %s", name, when)
                     .isEqualTo(noted(when, name).findValuesAsText("transaction"));
         }
         all.assertAll();
+    }
+
+    /** That release gave north Ada twice when west renumbered her. A new number is an update at every peer, so north has her once, as A3. */
+    private static boolean isDuplicate(String peer, JsonNode row) {
+        return peer.equals("north") && row.toString().equals("[\"A2\",\"Ada\"]");
     }
 
     private JsonNode noted(String when, String name) throws IOException {
