@@ -70,3 +70,38 @@ So no query failed, though two minutes are shorter than the runs in which they d
 A row costs a third more than with few rows, which leaves these cores no room.
 
 A run of ten minutes on another machine says nothing: its host kept 40% of the cores. It carried 4,000 edits a second with a p99 of a minute, and was broken off after 190 s.
+
+## With a fresh seed, and a log of long turns
+
+b5cec3c3 ran on 32 quiet AMD EPYC cores: one load with seed 41027, which took 806 s and left 713 bytes a row, and then three times `--steps up,run,down --seconds 120 --patience 60`.
+**All three runs are void.** No query failed, and after the third none of 55,823,786 rows differed. No earlier build has run with this seed, so these figures compare with none above.
+
+| | first | second | third |
+|---|---|---|---|
+| all answer after | 69 s | 65 s | 63 s |
+| acknowledged: p50; p99 | 1.25 s; never | 136 ms; 23 s | 107 ms; 1.9 s |
+| shown from when due: p50; p99; slowest | 38 s; never; never | 6.7 s; 124 s; 142 s | 7.0 s; 127 s; 146 s |
+| ms a derived row | 2.43 | 1.73 | 1.72 |
+| memory; disk for a row | 68 GiB; 927 bytes | 65 GiB; 1,018 | 65 GiB; 1,059 |
+| cores idle; waiting for the disk, in ten seconds | 0%; up to 25% | 1 to 5%; up to 10% | 2 to 5%; up to 7% |
+| written to the disk | 390 to 650 MB/s | 300 to 560 | 300 to 420 |
+| GB written in 110 s: log; compactions; flushes; copy for SQL | 27; 19; 9; 4 | 25; 13; 5; 5 | 23; 13; 4; 5 |
+| seconds of a core: engines; collector; compactions; copy for SQL | 2,359; 206; 184; 94 | 2,650; 156; 94; 107 | 2,690; 155; 84; 107 |
+| [long turns](long-turns.md); those over a second | 44,000; 1,920 | 3,327; 53 | 2,563; 48 |
+| their seconds: work; sync | 7,516; 10,509 | 916; 280 | 778; 116 |
+| their share at c295; at c000, the largest campus | 1%; under 1% | 12%; 6% | 16%; 4% |
+
+The long turns point to two causes, and neither is the saving of the copy.
+
+1. **The first run waited for the disk**, at all peers alike: two thirds of the looks at long turns found a sync, and a ninth a write. It wrote half as much again for flushes and compactions as the later ones, for fewer rows.
+   Our guess is that a load leaves all stores with compactions due at once, and that the flushes of the log queue behind those. The rates are of the whole disk, so this is not proved.
+2. **In the others one small campus fell behind for good.** The transactions under way grew steadily, by some 250 a second, to over 30,000. c295 had the three longest turns of both runs, of about 5 s each.
+   It was on a core for 3.4 to 4.3 s of each, stood 0.6 to 1 s for the collector, and did not wait for the disk. Nearly all looks found it in `Inbound.work`.
+   An origin seals in order, so all who send through it must wait with it. The run did not record where the late edits waited.
+
+c295 has only four partners, one of which is c000, and surrogate ids for its courses. `Shares` picks hubs by their count of neighbours, so c295 has the first compiler alone and a young heap of 48 MiB.
+With this seed and 300,000 rows, `count` does not have it among the four busiest.
+
+The cores have no room either, and a row costs more than in any valid run above. Writing a batch while the next turn runs was not built: the busy campus spent under 2% of its longest turns in syncs.
+
+Side by side in `count --seconds 20 --rate 1500` with the first compiler, three times each, b5cec3c3 takes 544 to 550 µs for a row where ddbad5c7 takes 525 to 546. It allocates 106 kB against 97, and makes 11.6 puts against 10.8.
