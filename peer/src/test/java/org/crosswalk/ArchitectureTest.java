@@ -59,7 +59,7 @@ class ArchitectureTest {
                 .layer("core")
                 .definedBy("org.crosswalk.core..")
                 .layer("host")
-                .definedBy("org.crosswalk.host..")
+                .definedBy("org.crosswalk.host..", "jdk.test.whitebox")
                 .layer("tools")
                 .definedBy("org.crosswalk.tools..")
                 .whereLayer("tools")
