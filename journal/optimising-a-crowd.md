@@ -31,8 +31,8 @@ That found annotations of local variables with stale offsets, which the JVM igno
 | The JVM's own rules, with the rehearsal's profiles | +12% at first, −33% after 100 s | 9 at the start, 17 in all | It compiles when it is busiest |
 | That, waiting for 16,000 calls and not 2,000 | +11%, and −20% after 140 s | 9 and 14 | |
 | The code that those rules begin with, never optimised | **+15%** (8 to 26) | | It counts every call, and each counter is a cold line of the cache |
-| On request, with the JVM held at its first level | +14% to +98% at first, then −16% at best | 22 | Wrong guess 2 |
-| On request, without loading the profiles first | −1%, and −21% after 40 s | 22 | Wrong guess 3 |
+| On request, with the JVM held at its first level | +28% and +98% at first, then −20% at best | 22 | Wrong guess 2 |
+| On request, without speculation, and without loading the profiles first | −1%, and −21% after 40 s | 22 | Wrong guess 3 |
 | That, only the best 1,000 methods | −4% | 4 | Wrong guess 1 |
 | On request, with profiles and with the usual speculation | −17%, −8%, −26%, −29% | 21 | 2,264 traps in ten peers |
 | **On request, with profiles and without speculation** | **−17%, −19%, −29%, −30%** | 25, and 2.3 for the profiles | 77 traps |

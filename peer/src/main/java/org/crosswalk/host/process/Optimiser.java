@@ -43,6 +43,7 @@ final class Optimiser {
                         .flatMap(line -> HotMethods.find(line).stream())
                         .toList());
             }
+            freeReplacedCode();
             for (String line : lines) {
                 awaitTurn();
                 Executable method = HotMethods.find(line).orElse(null);
@@ -50,9 +51,18 @@ final class Optimiser {
                     Compilers.optimise(method);
                 }
             }
+            freeReplacedCode();
             LOG.info("its everyday code is optimised");
         } catch (IOException | InterruptedException e) {
             LOG.warning("its code is optimised no further: " + e);
+        }
+    }
+
+    /** Only full collections do that, and it takes two of them. */
+    private void freeReplacedCode() throws IOException, InterruptedException {
+        for (int i = 0; i < 2; i++) {
+            cores.await();
+            System.gc();
         }
     }
 
