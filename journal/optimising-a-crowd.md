@@ -56,15 +56,28 @@ Instead a peer looks at the number of runnable threads at a random moment, and c
 ## Why a full machine is not optimised
 
 On the quiet machine 5,000 edits a second kept 27 to 28 cores busy with peers, and in two minutes each got 0.1 s of compiling. Straight after a start the p99 was 4.7 s with the desugared jar alone, and 4.2 s with the rehearsal's profiles at the hubs. **Both miss the 2 s.**
-Compiling regardless would not pay. A middling peer uses 7% of a core, so it wins its 28 s back in half an hour, and a peer that uses 30% in six minutes.
+Compiling regardless would pay only at the busiest peers, and has not been tried there. A middling peer uses 7% of a core, so it wins its 28 s back in half an hour, and a peer that uses 30% in six minutes.
 What would help from the first second is less work for a row, or compiled code that processes share. Java 25's cache holds none.
 
 ## The whole network
 
-WHOLE
+These are runs of 30 s at 900 edits a second, with 64 peers on eight shared cores. A script gave the peers the number of runnable threads among themselves, since the machine had other work. Each line is one run, and the tick was free.
+
+| | µs a row | shown from when due, p99 | slowest | GiB |
+|---|---|---|---|---|
+| straight after a start, and not optimised | 1,410 | 5.5 s | 6.5 s | 11.2 |
+| again | 1,288 | 2.5 s | 3.1 s | 11.8 |
+| **the load comes while profiles are loaded** | 1,354 | 3.1 s | 3.7 s | 13.4 |
+| all optimised | 1,067 | 3.6 s | 3.8 s | 15.4 |
+| again | **935** | **1.2 s** | 1.4 s | 15.6 |
+| after another start, and not optimised | 1,348 | 6.7 s | 8.3 s | 11.4 |
+| **the load comes while all compile**, 6 s of 28 having been done | 1,140 | 1.9 s | 2.4 s | 13.5 |
+
+After the first five, none of 3,027,013 rows differed. **The final design has not run with 300 peers.**
 
 ## Costs
 
 - The first `up` of an installation rehearses for about 40 s. On the quiet machine 300 peers answered after 118 s that time, against 90 s with the shorter rehearsal before, and after 73 and 77 s later.
-- An optimised peer has about 40 MiB more. Of that, 13 MiB are replaced code, which two full collections would free for other code.
+- An optimised peer had 34 MiB more than its control group, and up to 60 more than before in the runs above. At the full size 100 peers have 22 to 23 GiB, so that would make 26 to 29, and the limit is 28.
+  Two full collections free 13 MiB of replaced code. They were added for the last two runs above, and what they save in all is not known.
 - A peer that is started alone has no cache, and so gains only the desugared jar. That gain has not been measured.
