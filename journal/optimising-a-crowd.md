@@ -79,5 +79,5 @@ After the first five, none of 3,027,013 rows differed. **The final design has no
 
 - The first `up` of an installation rehearses for about 40 s. On the quiet machine 300 peers answered after 118 s that time, against 90 s with the shorter rehearsal before, and after 73 and 77 s later.
 - An optimised peer had 34 MiB more than its control group, and up to 60 more than before in the runs above. At the full size 100 peers have 22 to 23 GiB, so that would make 26 to 29, and the limit is 28.
-  Two full collections free 13 MiB of replaced code. They were added for the last two runs above, and what they save in all is not known.
+  Two full collections free 13 MiB of replaced code. They were added for the last two runs above, after which the first 29 peers to finish had 219 MiB each, against 182 for all after the first run.
 - A peer that is started alone has no cache, and so gains only the desugared jar. That gain has not been measured.
