@@ -65,7 +65,7 @@ record Derivation(
                 && row.rel().isName(spot.column())
                 && alone(row.rel(), cells) instanceof Image alone) {
             // A correction that has given another row this name is none of this one, and must not go to its home.
-            row = cells.getFirst().isCorrection() ? alone : row;
+            row = cells.getFirst().isCorrection() && alone.winner(spot.column()).isInsert() ? alone : row;
             cells = alone.cells().get(spot.column());
         }
         // A name is read like a key: whoever repeats it changes nothing in what the row gives.
