@@ -11,12 +11,15 @@
 | A row that returns is as it was | It lost a filled id, the later values of its hidden namesake, or the refusal of its request for a hidden parent. Each rule had read the present life's start, or forgotten the row | They read its first arrival, or keep the record | `4-a-filled-id-returns-*`, `4-an-undone-id-keeps-*`, `4-an-undone-delete-of-an-exam-*` |
 | An undo has something to go back to | The echo of a second move kept itself round a ring | The undo enters the former reference | `a-second-move-is-undone-on-a-ring` |
 | | Two rows that parted both took the merged row's id | Each gets the one that it had | `4-an-undo-parts-merged-*` |
+| An undo ends its value's copies | An absent laptop's copy kept it if the correction had come as a return | They end too. At first that also ended the return that replaced it when its row moved, which lost a regrade in 9 of 1,000 histories | `a-remark-is-undone-while-*`, `a-regrade-stays-when-its-author*` |
 | A correction stays at home when the visit ends | See below | `KeptGuards` | `4-a-regrade-stays-when-an-earlier-end-*` |
 
 ## A false alarm that was none
 
-`stopped` named mappings that only copy, in 15 of 23 ordinary runs. We first took it for a fault of the report. The chase had really been stopped: where three campuses had each entered a course, a part with two supports was read with the merged row's oldest name. That went back to its source as news, changed which support came first there, and was taken back, eight times over. One line in `Derivation.read` ended it.
-The same loop was what had kept a chain of four campuses busy for minutes after 200 plain edits. On real peers they are now at rest 1 s after the last edit.
+`stopped` named mappings that only copy, in 15 of 23 ordinary runs. We first took it for a fault of the report. The chase had really been stopped: where three campuses had each entered a course, a part with two supports was read with the merged row's oldest name. That went back to its source as news, changed which support came first there, and was taken back, eight times over.
+Reading each part's name alone cured that story and only moved the loop: 3 of 30 terms still stopped. Now a return never carries an inserted name that its row came with (`News.repeatsName`). Some terms still stop (`term --rate 10 --seed 2036`), for a cause that is not traced.
+
+The same loop was what had kept a chain of four campuses busy for minutes after 200 plain edits. With the first cure, real peers were at rest 1 s after the last edit.
 
 A host that merged two of one campus's courses flipped likewise, since the surviving row spoke for both and knew only its own home.
 
@@ -31,7 +34,7 @@ A laptop ends a visit offline. Home then enters an exam, and the host regrades i
 | Each edit carries its way home | Not built. It doubles the log, and a relay's filters would be passed by |
 | **The peer that read the enrolment logs that it lasted until it heard** | Chosen. Every copy then ends in the ordinary way and leaves a ghost. Promise 2 reads a late transaction as the later one too |
 
-It logs only if a row that was entered after the end has read the guard, on a cycle. **Limits:** a visit that ends by an update of a tested column is not covered. And the end is dated by the peer that heard of it, so a peer that holds the laptop's transaction for another part shows the visit's end all the same.
+The kept support must linger, or the delete's next route buries it too. It logs only if a row that was entered after the end has read the guard, on a cycle. **Limits:** a visit that ends by an update of a tested column is not covered (`4-a-regrade-stays-when-an-earlier-change-of-campus-*`). A kept patch with the former value, dated to win until then, might do it. And the end is dated by the peer that heard of it, so a peer that holds the laptop's transaction for another part shows the visit's end all the same.
 
 ## Hidden rows
 

@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,25 @@ final class MovedDeletes {
     private static List<Image.Piece> heirs(Speaker speaker, Life ghost) {
         return new Names(speaker.tables, speaker.rel)
                 .withBirth(ghost.birth)
-                .filter(heir -> Sameness.isOnlyRenamed(heir.life(), ghost))
+                .filter(heir -> Sameness.isOnlyRenamed(heir.life(), ghost) && !isARivalMove(speaker, heir, ghost))
                 .sorted(Comparator.comparingInt(heir -> heir.key().hashCode()))
                 .toList();
+    }
+
+    /**
+     * Whether the delete is half of a move by another peer, and the row's origin has corrected its key too. The mover's row lacks what has been
+     * entered under that key, so both stay.
+     */
+    private static boolean isARivalMove(Speaker speaker, Image.Piece heir, Life ghost) {
+        Rel rel = speaker.rel;
+        return !rel.isParent
+                && rel.naming == null
+                && IntStream.range(0, rel.key.length)
+                        .anyMatch(i -> !rel.isReference[rel.key[i]]
+                                && !heir.key().get(i).equals(speaker.key.get(i)))
+                && new Names(speaker.tables, rel)
+                        .listedAs(ghost.identity())
+                        .anyMatch(other -> other.life().birth.isAfter(ghost.birth));
     }
 
     /** Where one insert can give several rows: whether just one has come, as the ghost's support went. */
