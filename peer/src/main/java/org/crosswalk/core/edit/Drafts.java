@@ -181,15 +181,21 @@ final class Drafts {
         }
     }
 
+    /** Whether another database has said where this reference leads once its own cascades have run. */
+    static boolean isStated(Draft child, Table.ForeignKey reference) {
+        return child.isRecognised && child.seen != null && child.seen.keySet().containsAll(reference.columns());
+    }
+
     /** A reference that ends as it was may lead to a row that has got its parent's number. It is then written anew, or it would follow the former one. */
     void noteOtherParents(Draft child) {
-        if (child.isDeleted || !child.isNamed || !(child.base instanceof Image base)) {
+        if (child.isDeleted || !(child.base instanceof Image base)) {
             return;
         }
         for (Reference reference : constraints.of(child.rel).parents()) {
             int[] columns = reference.child().columns();
             Cell written = base.winner(columns[0]);
-            if (written.namesItsParent()
+            if ((child.isNamed || isStated(child, reference.declared()))
+                    && written.namesItsParent()
                     && child.rel.followsByItself(columns[0])
                     && !reference.child().differ(base.values(), child.values)
                     && reference.child().of(child.values) instanceof Value[] values

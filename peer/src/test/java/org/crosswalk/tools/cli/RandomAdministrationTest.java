@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomAdministrationTest extends WithLikeCampuses {
     private static final List<String> CAMPUSES = List.of("north", "south");
     private static final List<String> TABLES = List.of("student", "exam", "guest", "visit");
-    /** It also makes the peer's stream too old. That is off since some seeds then orphan an edit: see journal/bugs/open-limits-of-attach.md. */
+    /** It also makes the peer's stream too old. That is off since some seeds then fail: see journal/bugs/open-limits-of-attach.md. */
     private static final boolean LONG_STOPS = Boolean.getBoolean("attach.longStops");
 
     private static final int NUMBERS = 5;
