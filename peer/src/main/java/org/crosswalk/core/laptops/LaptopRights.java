@@ -189,6 +189,7 @@ final class LaptopRights {
                 && (cells.isEmpty()
                         || isKnownPlaceholder(change, key, cells, past)
                         || (mayWrite(change, key, cells, past)
+                                && mayJoinUnderItsNewKey(change, key, cells, past)
                                 && mayFollowAHiddenRow(change, key, cells, past)
                                 && mayBringBack(change, key, past)));
     }
@@ -216,6 +217,20 @@ final class LaptopRights {
             return wasEver(then -> then.versions(rel, rel.table.key(), key), past, row -> allowsEdit(row, cells, past));
         }
         return allowsResult(rel, newRow(change, key), cells, past);
+    }
+
+    /** A corrected key makes its row one with whatever row has that, as an insert does. */
+    private boolean mayJoinUnderItsNewKey(Change change, List<Value> key, Map<Integer, Value> cells, Past past) {
+        Rel rel = change.rel;
+        List<Value> corrected = IntStream.range(0, key.size())
+                .mapToObj(place -> cells.getOrDefault(rel.key[place], key.get(place)))
+                .toList();
+        return change.body.exists()
+                || !rel.isParent
+                || corrected.equals(key)
+                || past.rows(rel, rel.table.key(), corrected).stream()
+                        .filter(rival -> !births(rival).contains(change.body.birth()))
+                        .allMatch(rival -> writes(rival, cells, past.lastMoment()));
     }
 
     /** An update under a key that its row had left before the two were last level reaches it under its present one. */
