@@ -60,10 +60,11 @@ The same review counted seven known issues with "probably one cause: an edition 
 | 42328 of `rights` | An own insert had joined a newcomer, which lets her have the former owner's exams. Its undo changed her values and not her birth, so no trial looked at those exams, until a recovery looked at all | Mended: `SemesterTest` |
 | 5161 of `simulate --with campuses,key_reuse` | A trial looked at a parent's children only if that was another row than at the trial's start. A recovery starts with the newcomer, so lifting his hold looked harmless | Mended: `a-recovery-passes-no-exam-on-with-its-code` |
 | 4060 | A transaction had flipped too often and was cut off. The next edition stepped its speakers on, and held more | Open |
-| 1162, 1245, 2188, 2478, 3774 | A job, a queued message or a slip stays on disk at rest. No table is wrong | Not traced |
+| 2188, 2468, 2478, 3774 | A laptop hears of its own seal only with a message of its own origin. A wave that waited for the echo of an edit that had none waited for good | Mended before any release. Seed 5592 still waits so for an own undo |
+| 1162, 1245 | A job or a queued message stays on disk at rest | Not traced |
 | 3524, 3728 | The sequential run has a patch that no reader sees, which the engine lacks | Not traced |
 | 2362, 3708, 3985 | After a lost disk `why` names another route | Not traced |
-| 1407, 2468, 3442 | Only the fresh engines differ from the sequential run | Not traced |
+| 1407, 3442 | Only the fresh engines differ from the sequential run | Not traced |
 
 So three of those bugs needed neither a change nor a lost disk. Both try all holds again, and so show what the steps had missed. All three are about a row that several matches give, as a student is by her enrolments.
 For the second, disturbing the readers whenever a hold is tried would be simpler. But each new exam of a held course tries that course's hold, which would then try all its exams.
