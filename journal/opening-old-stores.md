@@ -21,4 +21,4 @@ An upgrade lists each row that it changes in `changed-by-upgrade.csv`. [A newcom
 
 ## Next
 
-Make this a command of the lab, which records with a release's checkout as `upgrade --release` does for format 9. The histories need fills, which only `properties` has. Until then the bug in `UndoneCopies` has no test in the suite.
+Make this a command of the lab, which records with a release's checkout as `upgrade --release` does for format 9. The histories need fills, which only `properties` has.

@@ -94,6 +94,9 @@ record Foundlings(Reading reading) {
                 .orElse(null);
         if (left == null || !(find(parent, after(taken)).orElse(null) instanceof Image newcomer)) {
             return false;
+        } else if (left.isLive() && births(newcomer).anyMatch(left.births()::has)) {
+            // Rows with one key are one row, also while a hold hides one of them.
+            return false;
         } else if (left.isLive() || find(meant, after(left.left())).isPresent()) {
             return true;
         }
