@@ -35,6 +35,7 @@ Wrong guesses:
 - I took every older value for a fall-back, and an undo then waited for a copy further on. An older value that has come the same way is an undo.
 - I took a rider for a stuck change, and a wait named two connected peers.
 - I let a change that follows the stuck one on its link be judged by its own notices. Nobody judges those of an own wave, so home still went back (`term`, seed 350).
+- I let a wave that carries an own update wait for that update's seal. A laptop may never hear of its own seal without an echo, so the wave waited for good, in about one seed of `serial --changes 6` in 300. It now waits only for an echo of which something has come.
 
 ## What it costs
 Grading week in virtual time, with 24 peers, 10,000 rows and 200 edits a second for 20 s. Two campuses are offline, and a hub is killed half way. Each figure is one run on a crowded machine, and no audit found a breach.
@@ -45,14 +46,25 @@ Grading week in virtual time, with 24 peers, 10,000 rows and 200 edits a second 
 | with the scan (e7fa0a17) | the same | 15.5 s, 7.4 s |
 | with all of this page | the same | 13.9 s, 8.5 s |
 
-That week ends no visit, so it shows only that the new waits stay out of its way.
+One run on real processes at 3a612c74, `week --peers 30 --rows 10000 --rate 50 --seconds 30 --offline 5 --kill-hub --audit`, had no finding, and held 5.7% with nothing missing.
+These runs show that the new waits stay out of grading week's way, and not what they cost where visits end all the time.
+
+| `faults --virtual --offices --peers 6`, fresh seeds | failed |
+|---|---|
+| `--rate 1` from 810000, 820000 and 850000, on three builds | 1 of 60 (the rider above), 0 of 100, 0 of 60 |
+| the usual rate, from 850100 | 0 of 24 |
+| `--rate 2 --at-once 3` from 830000 | 1 of 100, which is open |
+
+A seed at the usual rate takes several times as long as one with `--rate 1`, where the offices work just as much.
 
 ## Open
 
 | what shows | cause | what would cure it |
 |---|---|---|
 | A host's correction crosses the end of its student's visit, and shows later than the rest of its transaction (`term`, seeds 241 and 342; 2 of 150 seeds of the new judge, which now leaves such cells out) | The end comes to a relay by several routes. In between, the exam is neither live with its guard nor a ghost, so the relay says nothing and the correction is sealed. It goes on later, in the wave of the end | A rider for it, as for an edit whose insert is stuck. But the sender need not know of the end, and home never waits for its own wave. So the relay would have to answer with a notice for a row that has hidden ends |
-| A grade goes back when a late transaction is held (`term`, seeds 284 and 407) | By the stamps the grade never came, or follows the held one. Promise 5 fixes that state, whatever came first | Nothing, unless holds may depend on arrival. The judge should leave it out |
+| A grade goes back when a late transaction is held (`term`, seeds 284 and 407) | By the stamps the grade never came, or follows the held one. Promise 5 fixes that state, whatever came first | Promise 2 forbids it all the same, so the two promises conflict here, and that needs a decision. The grade could stay only if the sender went on saying it while the end is held |
 | A recovered peer hides a wave that it had shown (`faults --virtual 1 --offices --peers 6 --rate 2 --at-once 3 --seed 830006`, at 36fcd570) | The wave was stuck when it showed. Its note probably went to neighbours that had just been cut off | Only [staying at 503](third-first-read.md) for every older wave |
 | An exam gives its course other credits at an absent campus (`WaitingTest`) | See [the trials](bugs/stuck-exam-changes-its-course.md). A sender can vouch only for the exams that it has seen. A tag of the value would let a reader compare, but a value of so few is found by trying them, against promise 1 | Waiting at every peer that has had the course, which held 31% for nothing |
 | A peer that has had nothing of an origin does not list a large outage (`OpenWaitsTest`) | See [the options](what-a-wait-may-be.md). A sample of the notices would do only for mappings without guards | Flood each stuck subject's tag once, with its origin and head, and let a peer with an open guard ask for the page. It needs measuring among 300 peers |
+| A laptop keeps a late echo of an undone transaction hidden (`serial --only 5592 --edits 60 --changes 6`) | The echo needs the undo, which is never sealed. Probably that has sent no message, and so the campus never hears that it was launched | A laptop could say how far it has launched without a message |
+| A wait names a peer that has just come back, while the origin recovers its disk (`faults --peers 6 --seconds 60 --rate 4 --tangled --seed 41`, once, on an overloaded machine) | Not traced | |
