@@ -39,7 +39,7 @@ Without new names, 1 of 500 seeds differed. So nearly all that was wrong was abo
 ## A term without pauses
 
 The ledger lets the network rest after each edit, so it sees no race and no half transaction. `term` does: it is the Java form of a script that ran on real peers, where one seed took two minutes and could not be repeated. In virtual time a seed takes about ten seconds of one core.
-In its first 260 seeds without new numbers it found three faults, of which the release had the first two as well. The third was not tried there.
+In its first 240 seeds without new numbers it found three faults, of which the release had the first two as well. The third was not tried there.
 
 - A laptop ends a visit offline. Home then enters an exam, and the host regrades it. When the laptop returns, home goes back to the first grade for good.
 - When two visits of one student end close together on a diamond, a host shows her for a moment with placeholders for her name.

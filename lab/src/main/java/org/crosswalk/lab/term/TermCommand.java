@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -44,6 +45,9 @@ public final class TermCommand implements Callable<Integer> {
     @Option(names = "--show", paramLabel = "N", description = "Tell the stories of the first N failures.")
     private int show = 1;
 
+    @Option(names = "--student", paramLabel = "BORN", description = "Tell this student's story, or with 0 everybody's.")
+    private @Nullable Long told;
+
     @Override
     public Integer call() {
         List<Work> work =
@@ -71,7 +75,7 @@ public final class TermCommand implements Callable<Integer> {
     }
 
     /** It reports the first breach of each kind, and what was done to the student of the first that names one. */
-    private static Verdict verdict(long seed, Term term) {
+    private Verdict verdict(long seed, Term term) {
         TreeMap<String, Breach> firsts = new TreeMap<>();
         term.breaches.forEach(breach -> firsts.putIfAbsent(breach.kind(), breach));
         long student = term.breaches.stream()
@@ -86,7 +90,7 @@ public final class TermCommand implements Callable<Integer> {
                 Stream.of(
                                 Stream.of("Seed " + seed + ", " + term.registries),
                                 firsts.values().stream().map(breach -> breach.kind() + ": " + breach.detail()),
-                                term.story(student).stream().map(line -> "  " + line))
+                                term.story(told == null ? student : told).stream().map(line -> "  " + line))
                         .flatMap(lines -> lines)
                         .collect(Collectors.joining("\n  ")));
     }
