@@ -45,3 +45,44 @@ The list was drawn up by somebody who wrote none of the peer's code.
 ## Promised, and not yet there to check
 
 The contract also speaks of `erase`, of `history_days` and of values that are made final. This record has no check for them.
+
+## The record
+
+Real peers were killed, frozen, cut off, restarted, restored and wiped under load, on eight cores of an overloaded machine. Each line is one run, and none was repeated. The second check is the script from which `term` was made, on real processes.
+
+| commit | check | transactions or edits | result |
+|---|---|---|---|
+| dd8773a4 | a term, twice | 401 and 392 | The first passed. In the second, status named a mapping that withheld nothing |
+| c3c42cf8 | `faults --peers 6 --seconds 60 --rate 4 --tangled --seed 31` | 954 | All 13 checkers passed |
+| c3c42cf8 | a term | 491 | Status named two mappings that withheld nothing. No other breach |
+| c3c42cf8 | `week --renumber --peers 12 --rows 12000 --rate 250 --seconds 45 --mishaps 6 --audit --seed 31` | 11,277 | No finding in 5,614 steps, and no difference in 58,168 rows |
+| 9537038c | the same `faults`, with seed 41 | 975 | **W1 broken.** While their origin was recovering, three transactions still named a peer that had been back for 10.1 s |
+| 9537038c | a term | 467 | **I2 and promise 1 broken.** A laptop with ids ended with 20 holds and 41 wrong cells, since a course "would be another row than it was entered for". No course had been renamed |
+| 9537038c | the same `week`, with seed 41 | | No finding in 5,410 steps, and no difference in 56,483 rows |
+
+The record has no attached PostgreSQL, no limited laptop and no change of definition.
+
+## The same seeds before and after
+
+| `one-database --judge LEDGER` | ddbad5c7 | b5cec3c3 | 9537038c |
+|---|---|---|---|
+| `--without OTHERS_NAMES,SHARED,FLAT,ONE_WAY --seed 10000 --seeds 600` | 48 | 4 | 3 |
+| `--seed 20000 --seeds 400` | 142 | 115 | 71 |
+
+Comparing the two lists of failing seeds, and not their lengths, caught three regressions within minutes of their landing. In the worst, undoing a new number took back a regrade of another campus's exam, in 9 of these 1,000 seeds. No kept test had noticed.
+
+## What was still wrong at 059ade6e
+
+| promise | what you do | what goes wrong | shown by |
+|---|---|---|---|
+| I5 | Renumber a student whom another campus has entered too | The other campus's student is missing at yours | `LEDGER --with SHARED` |
+| I1 | Renumber a student for whom a campus that keeps her name on each exam has entered an exam | She can be there twice | `LEDGER --with FLAT` |
+| I4 | As a host from which only exams are mapped home, swap two visitors' numbers and enter an exam | At home it goes to the other student, and nothing is listed | by hand |
+| I1 | Offline, give a visitor a number that her home then gives to a new student | At home the two become one row, and nothing is held. At ddbad5c7 she stayed under her old number | by hand |
+| 5 | Give a renumbered row two more numbers on the two sides of an outage | The earlier one wins | `LEDGER --without SHARED --with OTHERS_NAMES --seed 30096` |
+| I1 | Renumber a student between two visits | The host's id for her can be lost | `term --rate 10 --seed 2008` |
+| 2, 4 | Renumber a student again while a host's exam follows her | The exam can vanish for a while, or a valid edit be refused | `term --rate 10 --seed 2005`, 2020, 2047 |
+| I2 | On a laptop that has grades and no students, enter an exam while its student is renumbered | Its campus holds the whole sheet | by hand, on `examples/consortium` at b5cec3c3 |
+| 2 | End a visit behind a cut | A peer can show an origin's earlier grade after its later one | `term --rate 20 --seconds 30 --without RENUMBER --seed 284`, at 9537038c |
+
+A seed of `term` draws from what the peers show, so it tells another story once the engine's timing changes.

@@ -90,7 +90,8 @@ public final class TermCommand implements Callable<Integer> {
                 Stream.of(
                                 Stream.of("Seed " + seed + ", " + term.registries),
                                 firsts.values().stream().map(breach -> breach.kind() + ": " + breach.detail()),
-                                term.story(told == null ? student : told).stream().map(line -> "  " + line))
+                                term.story(told == null ? student : told).stream()
+                                        .map(line -> "  " + line))
                         .flatMap(lines -> lines)
                         .collect(Collectors.joining("\n  ")));
     }

@@ -22,7 +22,11 @@ class LedgerTest {
             """;
 
     @ParameterizedTest
-    @ValueSource(strings = {"OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY HIDING"})
+    @ValueSource(
+            strings = {
+                "OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY HIDING",
+                "OUTAGES TWO_AWAY NAMES REUSE SWAPS MOVES IDS DELETES NULLS UNDOS VISITS ONE_WAY"
+            })
     void peersShowWhatTheLedgerGives(String names) {
         Set<Feature> features =
                 Arrays.stream(names.split(" ")).map(Feature::valueOf).collect(Collectors.toSet());
