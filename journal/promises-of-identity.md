@@ -60,6 +60,8 @@ Real peers were killed, frozen, cut off, restarted, restored and wiped under loa
 | 9537038c | a term | 467 | **I2 and promise 1 broken.** A laptop with ids ended with 20 holds and 41 wrong cells, since a course "would be another row than it was entered for". No course had been renamed |
 | 9537038c | the same `week`, with seed 41 | | No finding in 5,410 steps, and no difference in 56,483 rows |
 
+That hold needs no new number. At f07e81c9, `term --rate 10 --seconds 20 --keys IDS,ALL_IDS --without RENUMBER,RENAME,REGRADE,CORRECT,STUDENT_ID --faults OFFLINE --seed 3` shows it in virtual time. It came in 1 of 64 such seeds at 9537038c, and in none at ddbad5c7. Those courses are made only from visitors' exams, so one guess is that a course which goes and comes again counts as another row. In the same seeds, status named a mapping that withheld nothing 10 times, and at ddbad5c7 12 times.
+
 The record has no attached PostgreSQL, no limited laptop and no change of definition.
 
 ## The same seeds before and after
