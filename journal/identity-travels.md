@@ -29,6 +29,7 @@ An exam that a cascade had missed was held, or went to the wrong student. An off
 ### 2. A new number for another peer's parent is a correction
 
 It is one update of the key column, and goes home with or without `accept_deletes`. The row keeps its birth and its author. This needed little code, since exams could already show under a corrected key, and parents could not only because their children would have stayed behind.
+An own row does not take a number that another own row has (`TakenKeys`): without that, a mistyped number merged two students at their home.
 A copy that comes by another route takes the number too (`OtherRoutes`). A reference that the same transaction types, and that still leads to the same parent, counts as a cascade.
 
 ### 3. Several campuses
@@ -65,6 +66,7 @@ Most of it is one local step and one reader's entry for each noted reference. Bo
 - **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those of earlier logs, those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.
   The next step is to note references without a cascade too, and to let earlier logs find their note by the parent that had the number at their stamp. Then the travelling cascade and the pins can go. Making an exam's move a correction would end `TakeOvers`.
 - A campus that renumbers a student whom it has entered, and another campus too, hides the other's row at itself. It should show under the old number (`LEDGER` with `SHARED`).
+- If home keeps a student under her old number because the new one is taken, nothing lists that. The host shows the two as one, and its undo is refused.
 - A peer without a table of students notes nothing, so its late exam is still held.
 - An exam for a student who was deleted and entered again keeps the first birth. It follows her later new number only as one without a note does.
 - While a peer holds a new number, an own exam for that student is refused there. Its patch would have to be hidden with the held transaction.
