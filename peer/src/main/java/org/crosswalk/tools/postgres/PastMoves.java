@@ -104,7 +104,7 @@ final class PastMoves {
 
     /** The rows that have had a key, since it last showed just these values. */
     private List<Stay> stays(SharedTable shared, RowKey key, List<Value> since) throws IOException {
-        List<PeerRows.Past> history = peer.history(shared, key);
+        List<PeerRows.Past> history = peer.history(shared, key, true);
         int start = Math.max(
                 0,
                 Lists.transform(history, past -> since.equals(past.change().after()))
@@ -113,7 +113,10 @@ final class PastMoves {
         for (PeerRows.Past past : history.subList(start, history.size())) {
             if (!stays.isEmpty() && stays.getLast().end == null) {
                 BiMap<RowKey, RowKey> moved = movesBeside(past);
-                if (past.change().after() == null || moved.containsKey(key) || moved.containsValue(key)) {
+                if (past.change().after() == null
+                        || past.isReplacement()
+                        || moved.containsKey(key)
+                        || moved.containsValue(key)) {
                     Stay open = stays.removeLast();
                     stays.add(new Stay(open.states, open.first, past, moved.get(key)));
                 }

@@ -41,6 +41,15 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
     }
 
     @Test
+    void aSuccessorTakesNothingOfTheFirstAlongToAnotherKey() throws Exception {
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        south("UPDATE guest SET number = 'S2'");
+        attach("north");
+
+        assertThat(north(ALL)).isEqualTo("Bob|||");
+    }
+
+    @Test
     void aRowWhoseRetypingIsUndoneIsTheSame() throws Exception {
         registry.ok("undo", registry.commit("south", "BEGIN; " + RETYPE + "; COMMIT"));
 
