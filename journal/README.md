@@ -99,6 +99,11 @@ Begin with [third-core](third-core.md).
 | page | about |
 |---|---|
 | [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
+| [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
+| [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
+| [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |
+| [when-a-mapping-begins](when-a-mapping-begins.md) | when a source takes an edition |
+| [opening-old-stores](opening-old-stores.md) | the stores of format 14 under the new meaning |
 | [removals](removals.md) | when a NULL, an undo or a delete has arrived |
 | [verdicts-on-laptops](verdicts-on-laptops.md) | judging a limited laptop's edit once |
 | [log-markers](log-markers.md), [copies-made-again](copies-made-again.md), [changes-that-take-nothing](changes-that-take-nothing.md) | the log's framing, its copies, and what `apply` may take |
@@ -132,6 +137,8 @@ These decisions stand, though the older pages took their figures with an earlier
 | [planning-3000-peers](planning-3000-peers.md) | planning a network of 3,000 peers |
 | [compiled-definitions](compiled-definitions.md) | a peer loads only what concerns it, whatever the size of the network |
 | [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
+| [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
+| [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [store-options](store-options.md) | RocksDB's options |
 
@@ -157,6 +164,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [postgres-spike](postgres-spike.md) | how to read PostgreSQL's log, and write beside its applications |
 | [postgres-attach](postgres-attach.md) | attaching a campus's PostgreSQL |
 | [postgres-as-a-laptop](postgres-as-a-laptop.md) | delayed, clashing and very large commits of PostgreSQL's |
+| [postgres-beside-other-tools](postgres-beside-other-tools.md) | pools, zones, partitions, replicas and backups |
 | [postgres-schemas](postgres-schemas.md) | reading what `pg_dump` writes |
 
 ### Tests and measurements
@@ -164,6 +172,8 @@ These decisions stand, though the older pages took their figures with an earlier
 | page | about |
 |---|---|
 | [simulator](simulator.md) | the simulator and its judge |
+| [judging-by-what-the-author-saw](judging-by-what-the-author-saw.md) | judges of new numbers on both sides of an outage |
+| [promises-of-identity](promises-of-identity.md) | the promises on who a row is, and the record of them |
 | [auditing-grading-week](auditing-grading-week.md) | judging a run under faults |
 | [surrogate-week](surrogate-week.md) | the surrogate week |
 | [damaged-files](damaged-files.md) | random damage to stores and backups |

@@ -22,7 +22,7 @@ Judges that share the core's view had missed these, and tests through the API fo
 - A stuck exam's effect on its course showed half a transaction.
 
 ## What was worse at the switch
-The rule was not met to the letter. [Known issues](../README.md#known-issues) marks each case that 0487a0a got right. Most are waits and costs. These are not:
+The rule was not met to the letter. [Known issues](../docs/known-issues.md) marks each case that 0487a0a got right. Most are waits and costs. These are not:
 
 - A delete that was made offline before a mapping was added takes its parent away and holds the own child. Promise 3 holds the delete. "A new mapping sends nothing that had ended" pulls the other way.
 - A relay passes on a delete that it holds, as promise 1 asks. An own row that only joins that parent therefore leaves the peers beyond it.

@@ -1,7 +1,7 @@
 # Weakened promises
 
 A reading of the manual of 5f680421 found 20 places where it promised less than the contract, and 22 that were weaker than at 0487a0a. This is where each stands, by reading and by the tests that are named.
-"Open" means a line in the [known issues](../README.md#known-issues). **"Unsettled" means that it is neither restored, nor has a failing test or a proof.**
+"Open" means a line in the [known issues](../docs/known-issues.md). **"Unsettled" means that it is neither restored, nor has a failing test or a proof.**
 
 ## Less than the contract
 

@@ -1,6 +1,6 @@
-# Open finds without a test
+# Finds that had no test
 
-Testers found the first five on real peers, at 4a0cef3c. None is mended.
+Testers found the first five on real peers, at 4a0cef3c. The table is as they wrote it.
 
 | steps | what shows | cause | at 5f680421 |
 |---|---|---|---|
@@ -12,4 +12,4 @@ Testers found the first five on real peers, at 4a0cef3c. None is mended.
 | `faults --virtual --offices`, seeds 740004 and 740067 | After a lost disk the own log has a gap | An entry can leave ahead of earlier ones that lack copies | Wrong too |
 | The same, seeds 740012 and 740081, and six more of 200 | Half a transaction shows in those two. The six have late edits or misnamed waits | Not traced | Not tried |
 
-The restores and the gap have [candidate fixes](../fixes-that-were-not-taken.md).
+The swaps and the regrade are cured by [identities that travel](../identity-travels.md), the restores by [logging each edition](../when-a-mapping-begins.md), and the half transactions by [hidden context](../hidden-context.md). `AttachedNewcomerTest` and `GapInTheLogTest` have the other two.
