@@ -109,14 +109,16 @@ record Foundlings(Reading reading) {
                         .isPresent();
     }
 
-    /** A number that one school deletes and another enters is the same student's. */
+    /** A number that one school deletes and another enters is the same student's, unless the first has used it again too. */
     private static boolean isReused(Life left, Image next) {
-        return next.support().is(Claim.MOVED)
-                || Stream.concat(
-                                Stream.of(left.left()),
-                                left.statements().stream()
-                                        .map(insert -> insert.claim().root()))
-                        .anyMatch(edit -> edit.origin() == next.support().root().origin());
+        return next.witnesses().stream()
+                .map(Image.Witness::claim)
+                .anyMatch(later -> later.is(Claim.MOVED)
+                        || Stream.concat(
+                                        Stream.of(left.left()),
+                                        left.statements().stream()
+                                                .map(insert -> insert.claim().root()))
+                                .anyMatch(edit -> edit.origin() == later.root().origin()));
     }
 
     /** By a duplicate, or by a transaction that keeps its children. */
