@@ -88,3 +88,5 @@ Comparing the two lists of failing seeds, and not their lengths, caught three re
 | 2 | End a visit behind a cut | A peer can show an origin's earlier grade after its later one | `term --rate 20 --seconds 30 --without RENUMBER --seed 284`, at 9537038c |
 
 A seed of `term` draws from what the peers show, so it tells another story once the engine's timing changes.
+
+The hold of a gathered course was mended by d6d7444c, and the merge at home by a8d95968, after which only the host shows the two as one.

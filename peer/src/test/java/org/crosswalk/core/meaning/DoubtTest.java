@@ -34,6 +34,6 @@ class DoubtTest {
     void soDoesAReasonThatComesAndGoesWithinOneTransaction() {
         Doubt first = Doubt.NONE.next(State.EMPTY, binding(100, 1), 5);
         assertThat(first.until()).isZero();
-        assertThat(first.next(State.EMPTY, binding(200, 2), 6).until()).isGreaterThan(6);
+        assertThat(first.next(binding(100, 1), binding(200, 2), 6).until()).isGreaterThan(6);
     }
 }
