@@ -116,7 +116,7 @@ public final class Starter {
                 return new Result.AlreadyRunning(true);
             }
             logged = peer.logSize();
-            process = peer.start(networkFolder, shares.options(peer.name(), shared), shares.niceness(peer.name()));
+            process = peer.start(networkFolder, shares.options(peer.name(), shared), shares.niceness(peer.name()), ProgramFiles.MAIN_CLASS);
             await(peer, shares.isCrowd() ? () -> peer.isWaiting(logged) : client::answers, process::isAlive);
         } finally {
             slots.release();
