@@ -8,6 +8,12 @@
   </parent>
   <artifactId>crosswalk</artifactId>
 
+  <properties>
+    <!-- The jar and the tests take the classes from here, and not from the compiler. -->
+    <desugared>${project.build.directory}/desugared</desugared>
+    <desugar.java>${java.home}/bin/java</desugar.java>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.antlr</groupId>
@@ -131,6 +137,59 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <id>desugar</id>
+            <phase>process-classes</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${desugar.java}</executable>
+              <arguments>
+                <argument>-XX:TieredStopAtLevel=1</argument>
+                <argument>-classpath</argument>
+                <classpath/>
+                <argument>org.crosswalk.tools.desugar.Desugarer</argument>
+                <argument>${project.build.outputDirectory}</argument>
+                <argument>${desugared}</argument>
+              </arguments>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${desugared}</classesDirectory>
+          <excludes>
+            <exclude>org/crosswalk/tools/desugar/**</exclude>
+          </excludes>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${desugared}</classesDirectory>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- There the parent chooses a toolchain, in which the plugin looks for a program that has no folder. -->
+    <profile>
+      <id>older-default-jdk</id>
+      <activation>
+        <jdk>(,25)</jdk>
+      </activation>
+      <properties>
+        <desugar.java>java</desugar.java>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -10,13 +10,12 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import org.crosswalk.model.value.Tau;
 import org.junit.jupiter.api.Test;
 
 /** The core does no I/O and has no clock, threads or chance of its own, which is why a seed can replay it. */
 class ArchitectureTest {
-    private static final JavaClasses PRODUCT = new ClassFileImporter()
-            .importUrl(Tau.class.getProtectionDomain().getCodeSource().getLocation());
+    /** The compiler's classes, since the desugared ones have calls that no source has. */
+    private static final JavaClasses PRODUCT = new ClassFileImporter().importPath("target/classes");
 
     private static final String[] CORE = {"org.crosswalk.model..", "org.crosswalk.core.."};
 

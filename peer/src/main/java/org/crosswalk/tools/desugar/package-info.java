@@ -1,0 +1,5 @@
+/** A step of the build, which is not in the jar: it replaces the compiler's {@code invokedynamic} calls by plain classes. */
+@NullMarked
+package org.crosswalk.tools.desugar;
+
+import org.jspecify.annotations.NullMarked;

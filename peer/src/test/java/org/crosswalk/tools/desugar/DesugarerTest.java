@@ -1,0 +1,159 @@
+package org.crosswalk.tools.desugar;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.crosswalk.model.value.Tau;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The JVM's own way of running the same classes says what is right. */
+class DesugarerTest {
+    private static final String SAMPLE = """
+            import java.util.*;
+            import java.util.function.*;
+
+            public class Sample implements Supplier<List<Object>> {
+                record All(boolean z, byte b, short s, char c, int i, long l, float f, double d, String t, int[] a) {}
+                record None() {}
+                record Pair(Object left, Object right) {}
+                enum Colour { RED, BLUE }
+                interface Greeter {
+                    private String word() { return "hello"; }
+                    default Supplier<String> greeting() { return () -> word(); }
+                }
+
+                private long base = 7;
+                private static long twice(long x) { return 2 * x; }
+                private static <T> T same(T x) { return x; }
+                private static String describe(Object x) { return x.getClass().getName(); }
+
+                static String kind(Object x) {
+                    return switch (x) {
+                        case null -> "null";
+                        case Integer i when i > 5 -> "large";
+                        case Pair(String s, Integer i) -> s + i;
+                        case Pair(_, Pair _) -> "nested";
+                        case int[] _ -> "array";
+                        case Colour.RED -> "red";
+                        default -> byType(x);
+                    };
+                }
+
+                static String byType(Object x) {
+                    return switch (x) {
+                        case Integer i when i > 2 -> "middling";
+                        case Number _ -> "number";
+                        case CharSequence _ -> "text";
+                        default -> "other";
+                    };
+                }
+
+                static String thrown(Runnable action) {
+                    try {
+                        action.run();
+                        return "nothing";
+                    } catch (RuntimeException e) {
+                        return e.getClass().getName();
+                    }
+                }
+
+                @SuppressWarnings({"unchecked", "rawtypes"})
+                public List<Object> get() {
+                    List<Object> out = new ArrayList<>();
+                    double half = 0.5;
+                    long big = 1L << 40;
+                    char letter = 'x';
+                    out.add(((LongFunction<String>) n -> "" + half + big + letter + n + base).apply(3));
+                    out.add(((Function<Integer, Long>) Sample::twice).apply(4));
+                    out.add(((IntToDoubleFunction) Sample::twice).applyAsDouble(4));
+                    out.add(((ToLongFunction<Integer>) Sample::same).applyAsLong(4));
+                    out.add(((ToIntFunction<Character>) Character::charValue).applyAsInt('a'));
+                    out.add(((Predicate<Boolean>) Sample::same).test(true));
+                    out.add(((IntFunction<String>) Sample::describe).apply(4));
+                    out.add(((Function<String, Number>) String::length).apply("four"));
+                    out.add(((BiFunction<Object, Object, Pair>) Pair::new).apply(1, "b").toString());
+                    out.add(((IntFunction<int[]>) int[]::new).apply(3).length);
+                    out.add(((Function<List<?>, String>) List::toString).apply(List.of(1)));
+                    out.add(((Supplier<String>) super::toString).get().startsWith("Sample"));
+                    out.add(new Greeter() {}.greeting().get());
+                    ((Consumer<Object>) out::add).accept("a result is dropped");
+                    ((LongConsumer) Sample::twice).accept(1);
+                    out.add(thrown(() -> ((Function) (Function<String, Integer>) String::length).apply(1)));
+                    out.add(thrown(() -> ((Function<Integer, Long>) Sample::twice).apply(null)));
+                    for (Object x : Arrays.asList(null, 9, 3, 1, "t", new int[0], Colour.RED, Colour.BLUE,
+                            new Pair("s", 1), new Pair(1, new Pair(1, 2)), new Pair(null, null))) {
+                        out.add(kind(x));
+                    }
+                    List<Object> records = List.of(new None(), new None(), new Pair(null, "a"), new Pair(null, "a"), new Pair("a", null),
+                            new All(true, (byte) -1, (short) -2, 'c', 4, big, Float.NaN, 0.0, "t", null),
+                            new All(true, (byte) -1, (short) -2, 'c', 4, big, Float.NaN, 0.0, "t", null),
+                            new All(true, (byte) -1, (short) -2, 'c', 4, big, Float.NaN, -0.0, "t", null));
+                    for (Object one : records) {
+                        out.add(one.hashCode());
+                        out.add(one.equals(null));
+                        records.forEach(other -> out.add(one.equals(other)));
+                    }
+                    return out;
+                }
+            }
+            """;
+
+    @Test
+    void theCopyGivesWhatTheCompilersClassesGive(@TempDir Path folder) throws Exception {
+        Path source = Files.writeString(folder.resolve("Sample.java"), SAMPLE);
+        Path compiled = Files.createDirectory(folder.resolve("compiled"));
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-d", compiled.toString(), source.toString()))
+                .isZero();
+        Path copy = folder.resolve("copy");
+        try (URLClassLoader original = loaderOf(compiled)) {
+            Desugarer.copy(compiled, copy, original);
+            try (URLClassLoader desugared = loaderOf(copy)) {
+                assertThat(run(desugared)).isEqualTo(run(original));
+            }
+        }
+        assertThat(bootstraps(compiled.resolve("Sample.class"))).contains("metafactory");
+        assertThat(bootstraps(copy.resolve("Sample.class"))).doesNotContain("metafactory");
+    }
+
+    /** A class that no other test loads would otherwise first be verified at a campus. */
+    @Test
+    void theTestsRunOnDesugaredClassesAndAllOfThoseVerify() throws Exception {
+        Path product = Path.of(
+                Tau.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        try (Stream<Path> files = Files.walk(product)) {
+            for (Path file :
+                    files.filter(one -> one.toString().endsWith(".class")).toList()) {
+                assertThat(ClassFile.of().verify(file)).as("%s", file).isEmpty();
+                assertThat(bootstraps(file)).as("%s", file).doesNotContain("metafactory");
+            }
+        }
+    }
+
+    private static URLClassLoader loaderOf(Path folder) throws Exception {
+        return new URLClassLoader(new URL[] {folder.toUri().toURL()});
+    }
+
+    private static Object run(ClassLoader loader) throws Exception {
+        return ((Supplier<?>) loader.loadClass("Sample").getConstructor().newInstance()).get();
+    }
+
+    private static List<String> bootstraps(Path file) throws Exception {
+        return ClassFile.of().parse(file).methods().stream()
+                .flatMap(method -> method.code().stream())
+                .flatMap(code -> code.elementStream())
+                .filter(InvokeDynamicInstruction.class::isInstance)
+                .map(call -> ((InvokeDynamicInstruction) call).bootstrapMethod().methodName())
+                .toList();
+    }
+}
